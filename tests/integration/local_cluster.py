@@ -77,6 +77,10 @@ def is_process_running(pid):
         return False
 
 
+def list_children(pid):
+    return [int(word) for word in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+
+
 def kill_process(pid, signal_number=signal.SIGKILL):
     """Sends the signal and waits for the exit."""
     os.kill(pid, signal_number)

@@ -5,11 +5,12 @@ import os
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import minitx
 import pytest
-from local_cluster import MINITX, REPOSITORY, is_process_running, run_minitx, wait_until
+from local_cluster import (
+    MINITX, REPOSITORY, is_process_running, list_children, run_minitx, wait_until,
+)
 
 SHORT_RUN = ["--duration", "300ms", "--warm-up", "50ms", "--clients", "4"]
 
@@ -23,10 +24,6 @@ def run_bench(cluster, *arguments):
 def start_bench(cluster, *arguments):
     command = [MINITX, "bench", *arguments, "--cluster", cluster.cluster_file, "--json"]
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-
-
-def list_children(pid):
-    return [int(word) for word in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
 
 
 def test_kv_report(cluster):

@@ -19,6 +19,7 @@ constexpr uint32_t kMaxClientCount = 16384;
 constexpr uint32_t kMaxDepth = 65536;
 constexpr double kMaxRate = 1e9;
 constexpr double kMaxUnixSeconds = 9e9;
+constexpr char kHostGroup[] = "Runs over several hosts";
 
 // Includes the proxy, if this host runs a server.
 std::vector<pid_t> list_server_pids(const std::string& cluster_file) {
@@ -49,9 +50,6 @@ Status print_report(const StatusOr<bench::Measurements>& measurements, bool as_j
 }
 
 void add_load_options(CLI::App& command, bench::BenchOptions& options) {
-  command.add_option("--clients", options.client_count, "Client processes on this host")
-      ->check(CLI::Range(1U, kMaxClientCount))
-      ->capture_default_str();
   command
       .add_option("--rate", options.rate,
                   "Open-loop updates per second over all hosts; default: closed loop")
@@ -73,13 +71,7 @@ void add_load_options(CLI::App& command, bench::BenchOptions& options) {
       ->check(create_range_validator(0, 1));
 }
 
-void add_host_options(CLI::App& command, bench::BenchOptions& options) {
-  const std::string group = "Runs over several hosts";
-  command
-      .add_option("--first-client", options.first_client_index, "This host's first client index")
-      ->group(group);
-  command.add_option("--total-clients", options.total_client_count, "Clients on all hosts")
-      ->group(group);
+void add_start_option(CLI::App& command, bench::BenchOptions& options) {
   command
       .add_option_function<double>(
           "--start-at",
@@ -89,7 +81,7 @@ void add_host_options(CLI::App& command, bench::BenchOptions& options) {
           },
           "Start of the warm-up, in seconds since the Unix epoch")
       ->check(create_range_validator(0, kMaxUnixSeconds))
-      ->group(group);
+      ->group(kHostGroup);
 }
 
 void register_kv_benchmark(CLI::App& bench) {
@@ -127,8 +119,9 @@ CLI::App* add_bench_subcommand(CLI::App& bench, const std::string& name,
   auto options = std::make_shared<bench::BenchOptions>();
   CLI::App& command = *bench.add_subcommand(name, description);
   add_cluster_option(command, options->cluster_file);
+  add_client_options(command, *options);
   add_load_options(command, *options);
-  add_host_options(command, *options);
+  add_start_option(command, *options);
   command.add_flag("--overwrite", options->overwrites_data,
                    "Also overwrite data that no benchmark wrote");
   const CLI::Option* json_flag = command.add_flag("--json")->description("Print JSON");
@@ -154,6 +147,17 @@ StatusOr<bench::Measurements> run_workload(bench::Workload& workload,
                               [&] { return list_server_pids(options.cluster_file); });
 }
 
+void add_client_options(CLI::App& command, bench::BenchOptions& options) {
+  command.add_option("--clients", options.client_count, "Client processes on this host")
+      ->check(CLI::Range(1U, kMaxClientCount))
+      ->capture_default_str();
+  command
+      .add_option("--first-client", options.first_client_index, "This host's first client index")
+      ->group(kHostGroup);
+  command.add_option("--total-clients", options.total_client_count, "Clients on all hosts")
+      ->group(kHostGroup);
+}
+
 CLI::Validator create_range_validator(double min, double max) {
   const auto validate = [=](const std::string& text) {
     double value = 0;
@@ -165,6 +169,7 @@ CLI::Validator create_range_validator(double min, double max) {
 
 void register_benchmarks(CLI::App& bench) {
   register_fs_benchmark(bench);
+  register_populate_command(bench);
   register_kv_benchmark(bench);
   register_hot_benchmark(bench);
   register_merge_command(bench);

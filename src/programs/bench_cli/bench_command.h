@@ -23,12 +23,16 @@ CLI::App* add_bench_subcommand(CLI::App& bench, const std::string& name,
 StatusOr<bench::Measurements> run_workload(bench::Workload& workload,
                                            const bench::BenchOptions& options);
 
+// Adds --clients, --first-client and --total-clients.
+void add_client_options(CLI::App& command, bench::BenchOptions& options);
+
 // Accepts a number from `min` to `max`. Unlike CLI::Range, it rejects NaN.
 CLI::Validator create_range_validator(double min, double max);
 
 // Adds every subcommand.
 void register_benchmarks(CLI::App& bench);
 void register_fs_benchmark(CLI::App& bench);
+void register_populate_command(CLI::App& bench);
 void register_hot_benchmark(CLI::App& bench);
 
 }  // namespace minitx::cli

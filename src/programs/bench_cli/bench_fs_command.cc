@@ -1,5 +1,8 @@
 // minitx bench fs.
+#include <numeric>
+
 #include "bench_cli/bench_command.h"
+#include "fs_bench/populated/populated_workload.h"
 #include "fs_bench/workload.h"
 
 namespace minitx::cli {
@@ -8,6 +11,7 @@ void register_fs_benchmark(CLI::App& bench) {
   using fs_bench::Scenario;
   static const std::map<std::string, Scenario> kScenarios = {
       {"mixed", Scenario::kMixed},
+      {"populated", Scenario::kPopulated},
       {"job-start", Scenario::kJobStart},
       {"shared-directory", Scenario::kSharedDirectory},
       {"separate-directories", Scenario::kSeparateDirectories}};
@@ -18,16 +22,27 @@ void register_fs_benchmark(CLI::App& bench) {
   command
       .add_option_function<std::string>(
           "--scenario",
-          [options](const std::string& name) { options->scenario = kScenarios.at(name); },
+          [options](const std::string& name) {
+            options->scenario = kScenarios.at(name);
+            // The value of --read-ratio is stored later, because that option is declared later.
+            if (options->scenario == Scenario::kPopulated) {
+              options->reads_per_update = fs_bench::kPopulatedReadsPerUpdate;
+            }
+          },
           "The directory scenarios only create and unlink files, on node 0; job-start begins with "
-          "cold clients")
+          "cold clients; populated needs `bench populate`")
       ->check(CLI::IsMember(kScenarios))
       ->default_str("mixed");
-  command.add_option("--read-ratio", options->reads_per_update, "Reads per update")
+  command
+      .add_option("--read-ratio", options->reads_per_update,
+                  "Reads per update; default: 0, or 4 if populated")
       ->check(create_range_validator(0, 1000));
   const auto store_node_mix = [options](const std::vector<double>& weights) {
     if (weights.size() != options->node_mix.size()) {
       throw CLI::ValidationError("--node-mix", "expected three weights, such as 70,24,6");
+    }
+    if (std::accumulate(weights.begin(), weights.end(), 0.0) <= 0) {
+      throw CLI::ValidationError("--node-mix", "expected a positive weight");
     }
     std::copy(weights.begin(), weights.end(), options->node_mix.begin());
   };

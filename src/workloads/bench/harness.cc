@@ -38,16 +38,9 @@ constexpr Duration kStartDelay = 200ms;
 constexpr Duration kPhaseTimeout = 300s;
 
 Status resolve_options(BenchOptions& options) {
-  if (options.total_client_count == 0) options.total_client_count = options.client_count;
+  MINITX_RETURN_IF_ERROR(resolve_client_range(options));
   if (options.depth == 0) options.depth = options.rate > 0 ? kDefaultOpenLoopDepth : 1;
   if (options.seed == 0) options.seed = uint64_t{std::random_device()()} << 20;
-  if (options.client_count == 0 ||
-      uint64_t{options.first_client_index} + options.client_count > options.total_client_count) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "clients must be a non-empty part of the total: client_count={} "
-                      "first_client_index={} total_client_count={}",
-                      options.client_count, options.first_client_index, options.total_client_count);
-  }
   if (uint64_t{options.total_client_count} * options.depth > kMaxSlotCount) {
     return make_error(StatusCode::kInvalidArgument,
                       "too many operations in flight: total_client_count={} depth={} limit={}",
@@ -62,12 +55,6 @@ Status resolve_options(BenchOptions& options) {
         options.duration / 1ms, options.warm_up / 1ms, timeout / 1ms, kMaxRunTime / 1ms);
   }
   return {};
-}
-
-// The parent holds no connection while it forks, so that no child inherits one.
-Status run_with_client(const BenchOptions& options, absl::FunctionRef<Status(Client&)> body) {
-  auto client = Client::connect(options.cluster_file, {.use_background_thread = false});
-  return client.ok() ? body(**client) : client.status();
 }
 
 // With the share of one client among thousands, the parent takes its CPU samples and injects its
@@ -255,6 +242,23 @@ class Run {
 
 }  // namespace
 
+Status resolve_client_range(BenchOptions& options) {
+  if (options.total_client_count == 0) options.total_client_count = options.client_count;
+  if (options.client_count == 0 ||
+      uint64_t{options.first_client_index} + options.client_count > options.total_client_count) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "clients must be a non-empty part of the total: client_count={} "
+                      "first_client_index={} total_client_count={}",
+                      options.client_count, options.first_client_index, options.total_client_count);
+  }
+  return {};
+}
+
+Status run_with_client(const BenchOptions& options, absl::FunctionRef<Status(Client&)> body) {
+  auto client = Client::connect(options.cluster_file, {.use_background_thread = false});
+  return client.ok() ? body(**client) : client.status();
+}
+
 StatusOr<Measurements> run_benchmark(Workload& workload, BenchOptions options,
                                      const ServerPidSource& list_server_pids) {
   const Clock::time_point launch_time = Clock::now();
@@ -265,10 +269,15 @@ StatusOr<Measurements> run_benchmark(Workload& workload, BenchOptions options,
   }));
   StatusOr<Measurements> measurements =
       Run(workload, options).measure(list_server_pids, launch_time);
-  if (!measurements.ok()) return measurements;
   const Status status = run_with_client(options, [&](Client& client) {
-    return workload.verify(client, measurements->killed_client_count, measurements->counters);
+    if (measurements.ok()) {
+      record_verification(
+          workload.verify(client, measurements->killed_client_count, measurements->counters),
+          *measurements);
+    }
+    return workload.tear_down(client);
   });
+  if (!measurements.ok()) return measurements;
   record_verification(status, *measurements);
   workload.add_measurements(*measurements);
   return measurements;

@@ -1,6 +1,7 @@
 // Runs a workload (bench/workload.h) in real client processes and measures it.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
 #include <functional>
@@ -22,5 +23,10 @@ using ServerPidSource = std::function<std::vector<pid_t>()>;
 // start. Precondition: the calling process has a single thread.
 StatusOr<Measurements> run_benchmark(Workload& workload, BenchOptions options,
                                      const ServerPidSource& list_server_pids);
+
+// Replaces a total_client_count of 0, and checks that this host's clients are a part of the total.
+Status resolve_client_range(BenchOptions& options);
+// Disconnects afterwards, so that no child process inherits a connection.
+Status run_with_client(const BenchOptions& options, absl::FunctionRef<Status(Client&)> body);
 
 }  // namespace minitx::bench

@@ -55,6 +55,7 @@ Status merge_measurements(const Measurements& part, Measurements& total) {
   total.updates.merge(part.updates);
   total.reads.merge(part.reads);
   for (const auto& [name, histogram] : part.operations) total.operations[name].merge(histogram);
+  for (const auto& [name, count] : part.exchange_counts) total.exchange_counts[name] += count;
   for (size_t index = 0; index < part.timeline.size(); ++index) {
     total.timeline[index].finished_update_count += part.timeline[index].finished_update_count;
     total.timeline[index].updates.merge(part.timeline[index].updates);

@@ -14,7 +14,7 @@
 
 namespace minitx::bench {
 
-inline constexpr uint32_t kMeasurementsVersion = 3;
+inline constexpr uint32_t kMeasurementsVersion = 4;
 inline constexpr std::chrono::milliseconds kTimelineInterval{100};
 
 // Latencies of updates or of reads, split by whether the operation touched the watched node.
@@ -50,6 +50,8 @@ struct Measurements {
   SplitLatencies updates;
   SplitLatencies reads;
   std::map<std::string, LatencyHistogram> operations;
+  // The exchanges of the successful operations of each kind; absent before version 4.
+  std::map<std::string, uint64_t> exchange_counts;
   std::vector<TimelineInterval> timeline;
   // Reads that finished successfully inside the measured duration; absent before version 3.
   uint64_t finished_read_count = 0;
@@ -75,7 +77,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     watched_node_id, updates, reads, operations, timeline, attempt_count,
     update_counts_by_node_count, min_slot_update_count, max_slot_update_count, killed_client_count,
     wrong_answer_count, server_cpu_seconds, client_cpu_seconds, counters, rollback,
-    first_client_indexes, finished_read_count)
+    first_client_indexes, finished_read_count, exchange_counts)
 
 // Returns empty measurements that describe a run with `options`.
 Measurements create_measurements(std::string benchmark, const BenchOptions& options);

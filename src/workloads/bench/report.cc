@@ -78,18 +78,28 @@ Json build_timeline_json(const Measurements& measurements) {
   return timeline;
 }
 
-std::string format_latency_row(const std::string& name, const LatencyHistogram& histogram) {
+std::optional<double> find_mean_exchange_count(const Measurements& measurements,
+                                               const std::string& name) {
+  const auto entry = measurements.exchange_counts.find(name);
+  if (entry == measurements.exchange_counts.end()) return std::nullopt;
+  return compute_ratio(entry->second, measurements.operations.at(name).get_success_count());
+}
+
+std::string format_latency_row(const std::string& name, const LatencyHistogram& histogram,
+                               std::optional<double> exchange_count = std::nullopt) {
   if (histogram.get_total_count() == 0) return "";
-  return fmt::format("{:<20}{:>11}{:>8}{:>10}{:>10}{:>10}{:>10}\n", name,
+  return fmt::format("{:<20}{:>11}{:>8}{:>10}{:>10}{:>10}{:>10}{}\n", name,
                      histogram.get_total_count(), histogram.get_failure_count(),
                      histogram.get_quantile(0.5), histogram.get_quantile(0.99),
-                     histogram.get_quantile(0.999), histogram.get_quantile(1));
+                     histogram.get_quantile(0.999), histogram.get_quantile(1),
+                     exchange_count ? fmt::format("{:>11.3f}", *exchange_count) : "");
 }
 
 std::string format_latency_table(const Measurements& measurements, const Summary& summary) {
-  std::string text = fmt::format("{:<20}{:>11}{:>8}{:>10}{:>10}{:>10}{:>10}\n", "latency (us)",
-                                 "count", "errors", "p50", "p99", "p99.9", "max");
-  text += format_latency_row("all updates", summary.updates);
+  std::string text =
+      fmt::format("{:<20}{:>11}{:>8}{:>10}{:>10}{:>10}{:>10}{:>11}\n", "latency (us)", "count",
+                  "errors", "p50", "p99", "p99.9", "max", "exchanges");
+  text += format_latency_row("all updates", summary.updates, summary.attempts_per_commit);
   if (measurements.watched_node_id >= 0) {
     const int64_t node_id = measurements.watched_node_id;
     text += format_latency_row(fmt::format("  on node {}", node_id), measurements.updates.affected);
@@ -98,7 +108,7 @@ std::string format_latency_table(const Measurements& measurements, const Summary
   text += format_latency_row("all reads", summary.reads);
   if (measurements.operations.size() > 1) {
     for (const auto& [name, histogram] : measurements.operations) {
-      text += format_latency_row(name, histogram);
+      text += format_latency_row(name, histogram, find_mean_exchange_count(measurements, name));
     }
   }
   return text;
@@ -157,6 +167,9 @@ Json build_json_report(const Measurements& measurements) {
   report["operation_latency_us"] = Json::object();
   for (const auto& [name, histogram] : measurements.operations) {
     report["operation_latency_us"][name] = build_latency_json(histogram);
+    if (const std::optional<double> count = find_mean_exchange_count(measurements, name)) {
+      report["exchanges_per_operation"][name] = *count;
+    }
   }
   report["timeline"] = build_timeline_json(measurements);
   report["measurements"] = nlohmann::json(measurements);

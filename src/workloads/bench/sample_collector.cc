@@ -30,6 +30,7 @@ SampleCollector::SampleCollector(const WorkloadDescription& workload, const Benc
       channel_(channel),
       kinds_(workload.get_operation_kinds()),
       kind_latencies_(kinds_.size()),
+      kind_exchange_counts_(kinds_.size()),
       slot_update_counts_(size_t{options.client_count} * options.depth),
       measurements_(create_measurements(workload.get_name(), options)) {
   measurements_.timeline.resize((options.duration - Duration(1)) / kTimelineInterval + 1);
@@ -55,6 +56,7 @@ Measurements SampleCollector::take_measurements() {
   for (size_t index = 0; index < kinds_.size(); ++index) {
     if (kind_latencies_[index].get_total_count() == 0) continue;
     measurements_.operations[kinds_[index].name] = std::move(kind_latencies_[index]);
+    measurements_.exchange_counts[kinds_[index].name] = kind_exchange_counts_[index];
   }
   const std::vector<std::string> counter_names = workload_.get_counter_names();
   std::vector<uint64_t> surviving_counts;
@@ -86,6 +88,7 @@ void SampleCollector::record_sample(uint32_t local_index, const Sample& sample) 
   TimelineInterval* start_interval = find_interval(sample.start_us);
   if (start_interval == nullptr) return;
   record_latency(sample, kind_latencies_[sample.kind_index]);
+  if (!sample.failed) kind_exchange_counts_[sample.kind_index] += sample.attempt_count;
   record_latency(sample, is_update ? measurements_.updates : measurements_.reads);
   if (!is_update) return;
   record_latency(sample, start_interval->updates);

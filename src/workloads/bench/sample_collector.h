@@ -31,6 +31,7 @@ class SampleCollector {
   ClientChannel& channel_;
   const std::vector<OperationKind> kinds_;
   std::vector<LatencyHistogram> kind_latencies_;
+  std::vector<uint64_t> kind_exchange_counts_;
   std::vector<uint64_t> slot_update_counts_;
   LatencyHistogram recent_updates_;
   Measurements measurements_;

@@ -141,6 +141,8 @@ class Workload : public WorkloadDescription {
   // Runs in the parent process after this host's clients have exited, `killed_client_count` of
   // them in the middle of their work. May add to `counters`. An error makes `verified` false.
   virtual Status verify(Client& client, uint32_t killed_client_count, Counters& counters) = 0;
+  // Runs in the parent process after verify, or if the clients failed to start.
+  virtual Status tear_down(Client& /*client*/) { return {}; }
   // Runs after verify. Adds what a merge of several hosts' reports needs besides counters.
   virtual void add_measurements(Measurements& /*measurements*/) {}
 };

@@ -5,12 +5,10 @@
 namespace minitx::fs_bench {
 namespace {
 
-bool is_wrong_answer(const fs::Error& error) {
-  return error.number != ETIMEDOUT && error.number != EINPROGRESS && error.number != ENOSPC;
-}
-
 Task<fs::Attributes> create_inode(fs::FileSystem& file_system, FileKey key, const Plan& plan) {
   const fs::CreateOptions options = {.permissions = plan.next_state.permissions,
+                                     .user_id = plan.user_id,
+                                     .group_id = plan.group_id,
                                      .node_id = plan.node_id};
   const InodeId directory = plan.location.directory;
   std::string name = make_name(key, plan.location);
@@ -89,14 +87,28 @@ Task<std::string> run_read(fs::FileSystem& file_system, FileKey key, const Plan&
 
 }  // namespace
 
+std::vector<bench::OperationKind> list_operation_kinds() {
+  std::vector<bench::OperationKind> kinds;
+  for (size_t index = 0; index < kOperationNames.size(); ++index) {
+    kinds.push_back({kOperationNames[index], is_update(static_cast<Operation>(index))});
+  }
+  return kinds;
+}
+
+std::string describe_wrong_error(const fs::Error& error) {
+  if (error.number == ETIMEDOUT || error.number == EINPROGRESS || error.number == ENOSPC) return {};
+  return fmt::format("errno={}: {}", error.number, error.message);
+}
+
 Task<std::string> execute_plan(fs::FileSystem& file_system, FileKey key, const Plan& plan) {
   const auto run = is_update(plan.operation) ? run_update : run_read;
   auto result = co_await run(file_system, key, plan).capture();
   if (result.ok()) co_return *std::move(result);
   if (plan.record->is_pending() && result.error().number != EINPROGRESS)
     plan.record->cancel_update();
-  if (!is_wrong_answer(result.error())) co_return result.error();
-  co_return fmt::format("errno={}: {}", result.error().number, result.error().message);
+  std::string difference = describe_wrong_error(result.error());
+  if (difference.empty()) co_return result.error();
+  co_return difference;
 }
 
 }  // namespace minitx::fs_bench

@@ -183,13 +183,7 @@ class JobStartWorkload : public bench::Workload {
   }
 
   StatusOr<std::unique_ptr<bench::Worker>> create_worker(bench::ClientContext& context) override {
-    const ExecuteOptions& execution = bench_options_->execute_options;
-    const fs::FileSystemOptions options = {.ack = execution.ack,
-                                           .timeout = execution.timeout,
-                                           .outcome_timeout = execution.timeout,
-                                           .use_background_thread = false};
-    MINITX_ASSIGN_OR_RETURN(auto file_system,
-                            make_status_or(fs::FileSystem::open(context.get_client(), options)));
+    MINITX_ASSIGN_OR_RETURN(auto file_system, open_for_client(context));
     return std::unique_ptr<bench::Worker>(
         std::make_unique<JobWorker>(context, job_, std::move(file_system)));
   }

@@ -27,11 +27,19 @@ enum class Operation : uint8_t {
   kGetattr,
   kReadlink,
   kReaddir,
+  // Only the populated scenario reports these separately.
+  kLookupAbsent,
+  kResolvePath,
 };
 inline constexpr std::array kOperationNames = {
-    "create",  "mkdir",    "symlink", "link",   "unlink",  "rmdir",    "rename",
-    "setattr", "allocate", "free",    "lookup", "getattr", "readlink", "readdir"};
+    "create",   "mkdir",   "symlink",       "link",        "unlink", "rmdir",
+    "rename",   "setattr", "allocate",      "free",        "lookup", "getattr",
+    "readlink", "readdir", "lookup_absent", "resolve_path"};
 constexpr bool is_update(Operation operation) { return operation < Operation::kLookup; }
+std::vector<bench::OperationKind> list_operation_kinds();
+
+// Limit on the plans that a client draws to find one with a given number of nodes.
+inline constexpr int kMaxDrawCount = 200;
 
 struct Plan {
   Operation operation = Operation::kCreate;
@@ -44,6 +52,9 @@ struct Plan {
   uint64_t bitmap_index = 0;
   // The expected number of participants.
   size_t node_count = 1;
+  // The owner of the new inode.
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
 };
 
 // Chooses the operations of one client.
@@ -52,6 +63,9 @@ class Planner {
   // Draws directories uniformly from `directories`, which may have repetitions.
   Planner(std::vector<InodeId> directories, uint32_t node_count, double zipf_exponent,
           bench::RandomEngine& random);
+
+  // All further names are in `directory`.
+  void set_directory(InodeId directory) { directories_ = {directory}; }
 
   // Returns any update that applies to the file. It adds at most `spare_block_count` blocks.
   Plan plan_update(FileRecord& record, int64_t spare_block_count);
@@ -73,6 +87,9 @@ class Planner {
   bench::ZipfDistribution all_bitmaps_;
   bench::RandomEngine& random_;
 };
+
+// Returns an empty string for an error of the cluster and for ENOSPC, which are no wrong answers.
+std::string describe_wrong_error(const fs::Error& error);
 
 // Executes `plan`, and keeps its record up to date. Returns a description of a wrong answer, or an
 // empty string. Fails only with an error of the cluster or with ENOSPC.

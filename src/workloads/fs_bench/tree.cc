@@ -125,17 +125,6 @@ Task<std::vector<InodeId>> open_directories(fs::FileSystem& file_system, InodeId
   co_return directories;
 }
 
-// Another host may remove the entry first, and a user may have put files into a directory.
-Task<> remove_entry(fs::FileSystem& file_system, InodeId directory,
-                    const fs::DirectoryEntry& entry) {
-  const auto remove = entry.inode.get_type() == S_IFDIR ? &fs::FileSystem::remove_directory
-                                                        : &fs::FileSystem::unlink;
-  const fs::Result<> removed = co_await (file_system.*remove)(directory, entry.name).capture();
-  const int number = removed.error().number;
-  if (!removed.ok() && number != ENOENT && number != ENOTEMPTY) co_return removed.error();
-  co_return fs::kDone;
-}
-
 // Keeps a file that was written after its run ended.
 Task<> remove_unchanged_entry(fs::FileSystem& file_system, InodeId directory,
                               const fs::DirectoryEntry& entry, fs::Timestamp end_time) {
@@ -265,6 +254,17 @@ StatusOr<std::unique_ptr<fs::FileSystem>> open_for_set_up(Client& client,
       fs::FileSystem::open(client, {.use_background_thread = false, .format = format}));
 }
 
+StatusOr<std::unique_ptr<fs::FileSystem>> open_for_client(
+    bench::ClientContext& context, std::function<void(const RollbackNotice&)> on_rollback) {
+  const ExecuteOptions& execution = context.get_options().execute_options;
+  return make_status_or(
+      fs::FileSystem::open(context.get_client(), {.ack = execution.ack,
+                                                  .timeout = execution.timeout,
+                                                  .outcome_timeout = execution.timeout,
+                                                  .use_background_thread = false,
+                                                  .on_rollback = std::move(on_rollback)}));
+}
+
 Task<InodeId> open_directory(fs::FileSystem& file_system, InodeId parent, std::string name,
                              std::optional<NodeId> node_id) {
   const fs::CreateOptions options = {.permissions = 0755, .node_id = node_id};
@@ -283,6 +283,16 @@ Task<Entries> list_directory(fs::FileSystem& file_system, InodeId directory) {
     if (page.empty()) co_return entries;
     entries.insert(entries.end(), page.begin(), page.end());
   }
+}
+
+Task<> remove_entry(fs::FileSystem& file_system, InodeId directory,
+                    const fs::DirectoryEntry& entry) {
+  const auto remove = entry.inode.get_type() == S_IFDIR ? &fs::FileSystem::remove_directory
+                                                        : &fs::FileSystem::unlink;
+  const fs::Result<> removed = co_await (file_system.*remove)(directory, entry.name).capture();
+  const int number = removed.error().number;
+  if (!removed.ok() && number != ENOENT && number != ENOTEMPTY) co_return removed.error();
+  co_return fs::kDone;
 }
 
 Task<> remove_finished_runs(fs::FileSystem& file_system, const bench::BenchOptions& options) {

@@ -24,12 +24,18 @@ struct DirectorySpec {
 // operation does. `options` must outlive the result.
 StatusOr<std::unique_ptr<fs::FileSystem>> open_for_set_up(Client& client,
                                                           const bench::BenchOptions& options);
+// Opens the file system for the measured operations of a client process.
+StatusOr<std::unique_ptr<fs::FileSystem>> open_for_client(
+    bench::ClientContext& context, std::function<void(const RollbackNotice&)> on_rollback = {});
 
 // Creates the directory if it is missing.
 Task<InodeId> open_directory(fs::FileSystem& file_system, InodeId parent, std::string name,
                              std::optional<NodeId> node_id = 0);
 Task<std::vector<fs::DirectoryEntry>> list_directory(fs::FileSystem& file_system,
                                                      InodeId directory);
+// Also succeeds if another host has removed the entry, or a user has put files into its directory.
+Task<> remove_entry(fs::FileSystem& file_system, InodeId directory,
+                    const fs::DirectoryEntry& entry);
 
 // The hosts of a run with a start time divide the work of these two, and wait for each other.
 Task<> remove_finished_runs(fs::FileSystem& file_system, const bench::BenchOptions& options);

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "fs/status.h"
 #include "fs_bench/operations.h"
+#include "fs_bench/tree.h"
 #include "minitx/fs/parallel.h"
 
 namespace minitx::fs_bench {
@@ -21,7 +22,6 @@ enum Counter : uint32_t {
   kSlotCollisions,
   kBitmapCollisions
 };
-constexpr int kMaxDrawCount = 200;
 constexpr uint32_t kLookupsPerDirectory = 2;
 // Thousands of clients set up at once.
 constexpr size_t kMaxRunningSetupCount = 4;
@@ -46,18 +46,12 @@ class FsWorker : public bench::Worker {
   }
 
   Status open() {
-    const ExecuteOptions& execution = context_.get_options().execute_options;
-    fs::FileSystemOptions options = {.ack = execution.ack,
-                                     .timeout = execution.timeout,
-                                     .outcome_timeout = execution.timeout,
-                                     .use_background_thread = false};
-    options.on_rollback = [this](const RollbackNotice&) {
+    const auto on_rollback = [this](const RollbackNotice&) {
       // A durable acknowledgment is never undone, so no notice excuses a difference.
       if (context_.get_options().execute_options.ack == Acknowledgment::kEarly) ++rollback_count_;
       context_.add_to_counter(kRollbackNotices);
     };
-    MINITX_ASSIGN_OR_RETURN(file_system_,
-                            make_status_or(fs::FileSystem::open(context_.get_client(), options)));
+    MINITX_ASSIGN_OR_RETURN(file_system_, open_for_client(context_, on_rollback));
     return make_status(file_system_->wait(fill_cache()).error());
   }
 

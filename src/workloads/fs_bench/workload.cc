@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "base/errors.h"
 #include "fs/status.h"
 #include "fs_bench/job_start.h"
 #include "fs_bench/operations.h"
+#include "fs_bench/populated/populated_workload.h"
 #include "fs_bench/tree.h"
 #include "fs_bench/worker.h"
 #include "minitx/fs/parallel.h"
@@ -33,11 +33,7 @@ class FsWorkload : public bench::Workload {
 
   std::string get_name() const override { return "fs"; }
   std::vector<bench::OperationKind> get_operation_kinds() const override {
-    std::vector<bench::OperationKind> kinds;
-    for (size_t index = 0; index < kOperationNames.size(); ++index) {
-      kinds.push_back({kOperationNames[index], is_update(static_cast<Operation>(index))});
-    }
-    return kinds;
+    return list_operation_kinds();
   }
   std::vector<std::string> get_counter_names() const override {
     return {kCounterNames.begin(), kCounterNames.end()};
@@ -51,9 +47,6 @@ class FsWorkload : public bench::Workload {
   Status set_up(Client& client, const bench::BenchOptions& options) override {
     if (options_.creates_only && options_.scenario == Scenario::kMixed) {
       return {StatusCode::kInvalidArgument, "--creates-only requires a directory --scenario"};
-    }
-    if (std::accumulate(options_.node_mix.begin(), options_.node_mix.end(), 0.0) <= 0) {
-      return {StatusCode::kInvalidArgument, "--node-mix needs a positive weight"};
     }
     bench_options_ = &options;
     if (!options.overwrites_data) {
@@ -218,6 +211,8 @@ class FsWorkload : public bench::Workload {
 
 std::unique_ptr<bench::Workload> create_workload(FsOptions options) {
   if (options.scenario == Scenario::kJobStart) return create_job_start_workload(std::move(options));
+  if (options.scenario == Scenario::kPopulated)
+    return create_populated_workload(std::move(options));
   return std::make_unique<FsWorkload>(std::move(options));
 }
 

@@ -1,4 +1,4 @@
-// `minitx bench fs`: the metadata traffic of a render farm. docs/filesystem.md describes it.
+// `minitx bench fs`: the metadata traffic of a render farm. docs/benchmarks.md describes it.
 #pragma once
 
 #include <array>
@@ -14,7 +14,8 @@ enum class Scenario : uint8_t {
   // Only create and unlink, on node 0: in one directory, or in one for each client.
   kSharedDirectory,
   kSeparateDirectories,
-  kJobStart,  // See job_start.h.
+  kJobStart,   // See job_start.h.
+  kPopulated,  // See populated/populated_workload.h.
 };
 
 struct FsOptions {

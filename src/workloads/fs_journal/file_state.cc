@@ -9,6 +9,30 @@
 #include <tuple>
 
 namespace minitx::fs_bench {
+namespace {
+
+constexpr uint32_t kFirstFrameSequence = uint32_t{1} << 31;
+constexpr uint32_t kFirstFrameNumber = 1001;
+constexpr std::array kRenderPassNames = {"beauty",
+                                         "depth",
+                                         "normal",
+                                         "diffuse_direct",
+                                         "specular_indirect",
+                                         "motion_vectors",
+                                         "cryptomatte_material",
+                                         "subsurface_scattering_indirect_denoised"};
+
+std::string make_frame_name(uint32_t name_variant, uint32_t frame_index) {
+  return fmt::format(FMT_COMPILE("{}_v{:03}.{}.exr"),
+                     kRenderPassNames[name_variant % kRenderPassNames.size()],
+                     1 + name_variant / kRenderPassNames.size(), kFirstFrameNumber + frame_index);
+}
+
+}  // namespace
+
+uint32_t make_frame_sequence(uint32_t name_variant, uint32_t frame_index) {
+  return kFirstFrameSequence + name_variant * kMaxFrameCount + frame_index;
+}
 
 uint32_t FileState::get_block_count() const {
   return name.exists() && type == S_IFDIR ? 1 : data_block_count;
@@ -17,6 +41,11 @@ uint32_t FileState::get_block_count() const {
 std::string make_run_prefix(uint32_t run_id) { return fmt::format(FMT_COMPILE("{:08x}-"), run_id); }
 
 std::string make_name(FileKey key, const Location& location) {
+  // The difference wraps for lower sequences.
+  const uint32_t name_variant = (location.sequence - kFirstFrameSequence) / kMaxFrameCount;
+  if (name_variant < kFrameNameVariantCount) {
+    return make_frame_name(name_variant, location.sequence % kMaxFrameCount);
+  }
   return fmt::format(FMT_COMPILE("{}shot{}.{}.exr"), make_run_prefix(key.run_id), key.file_index,
                      location.sequence);
 }
@@ -39,7 +68,7 @@ std::string make_link_target(FileKey key) { return fmt::format("../shot{}", key.
 
 std::string compare_attributes(const FileState& expected, const fs::Attributes& found) {
   const uint64_t link_count = expected.type == S_IFDIR || expected.link.exists() ? 2 : 1;
-  const bool has_right_inode = expected.inode.number == 0 || found.inode == expected.inode;
+  const bool has_right_inode = !expected.has_inode_id() || found.inode == expected.inode;
   if (has_right_inode && found.mode == (expected.type | expected.permissions) &&
       found.link_count == link_count && found.block_count == expected.get_block_count()) {
     return {};

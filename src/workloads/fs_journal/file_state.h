@@ -20,7 +20,7 @@ struct FileKey {
 
 struct Location {
   InodeId directory;
-  // Distinguishes the successive names of one file. 0: no name.
+  // Distinguishes the successive names of one file, or comes from make_frame_sequence. 0: no name.
   uint32_t sequence = 0;
 
   bool exists() const { return sequence != 0; }
@@ -32,14 +32,21 @@ struct FileState {
   Location link;  // A second hard link.
   uint32_t type = 0;
   uint32_t permissions = 0;
-  // Number 0 until the creation is acknowledged.
+  // The number is 0 until the creation is acknowledged. The generation of a frame that the client
+  // has not looked up is 0.
   InodeId inode;
   uint32_t last_sequence = 0;
   uint32_t data_block_count = 0;
   NodeId block_node_id = 0;
 
+  bool has_inode_id() const { return inode.number != 0 && inode.generation != 0; }
   uint32_t get_block_count() const;
 };
+
+inline constexpr uint32_t kMaxFrameCount = 1 << 13;
+inline constexpr uint32_t kFrameNameVariantCount = 1 << 10;
+// Returns the Location::sequence of a frame of the populated tree, whose name is that of no run.
+uint32_t make_frame_sequence(uint32_t name_variant, uint32_t frame_index);
 
 // Every name of a run starts with this.
 std::string make_run_prefix(uint32_t run_id);
