@@ -24,7 +24,7 @@ class Minitx(System):
 
     def run_load(self, load: Load) -> Result:
         output = run_minitx(
-            "bench", "kv", "--cluster", self.directory / "cluster.toml", "--json",
+            "bench", "kv", "--overwrite", "--cluster", self.directory / "cluster.toml", "--json",
             "--clients", load.client_count, "--depth", load.depth,
             "--duration", f"{round(1000 * load.duration_seconds)}ms",
         )

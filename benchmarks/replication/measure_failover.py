@@ -101,7 +101,8 @@ def run_trial(cluster: Cluster, fault: str, workload: str, rate: int) -> list[ob
     duration = f"{WARM_UP_SECONDS + BASELINE_SECONDS + fault_seconds}s"
     cluster_file = str(cluster.cluster_file)
     load = start_client(cluster, 0, [
-        MINITX, "bench", workload, "--cluster", cluster_file, "--json", "--clients", "8",
+        MINITX, "bench", workload, "--overwrite", "--cluster", cluster_file, "--json",
+        "--clients", "8",
         "--rate", str(rate), "--duration", duration,
     ])
     probe_program = str(Path(__file__).with_name("probe_nodes.py"))

@@ -67,7 +67,8 @@ def measure_idle(cluster_file: Path) -> None:
 def measure_updates(cluster_file: Path, name: str, options: str) -> None:
     start_totals = read_totals(cluster_file)
     report = json.loads(run_minitx(
-        "bench", "kv", "--cluster", cluster_file, "--json", "--duration", f"{LOAD_SECONDS}s",
+        "bench", "kv", "--overwrite", "--cluster", cluster_file, "--json",
+        "--duration", f"{LOAD_SECONDS}s",
         *options.split(),
     ))
     totals = read_totals(cluster_file) - start_totals

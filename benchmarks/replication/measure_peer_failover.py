@@ -82,7 +82,8 @@ def read_status(directory: Path) -> Any:
 def run_trials(directory: Path, primary_pid: int,
                arguments: argparse.Namespace) -> tuple[Any, list[float]]:
     """Returns the benchmark's report, and the Unix time of each freeze."""
-    command = [MINITX, "bench", "hot", "--cluster", directory, "--json", "--warm-up", "3s",
+    command = [MINITX, "bench", "hot", "--overwrite", "--cluster", directory, "--json",
+               "--warm-up", "3s",
                "--clients", arguments.clients, "--rate", arguments.rate,
                "--duration", f"{TRIAL_SECONDS * (arguments.trials - 1) + 3}s"]
     freeze_times = []

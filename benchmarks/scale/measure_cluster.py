@@ -156,6 +156,7 @@ def run_clients(arguments: argparse.Namespace) -> dict[str, Any]:
     command = [
         *([FLOOR_PROBE, "client"] if is_floor else
           [MINITX, "bench", arguments.benchmark, "--cluster", arguments.cluster]),
+        *(["--overwrite"] if arguments.benchmark in ("kv", "hot") else []),
         "--json", "--clients", end_client - first_client, "--first-client", first_client,
         "--total-clients", arguments.clients, "--rate", arguments.rate,
         "--start-at", arguments.start_at, "--warm-up", f"{arguments.warm_up * 1000:.0f}ms",

@@ -93,7 +93,7 @@ def run_bench(arguments: list[str], per_process: bool) -> tuple[Any, dict[str, f
     """Returns the report, and the counters' rates between its first and last progress line."""
     samples: list[dict[str, float]] = []
     with tempfile.TemporaryFile() as output:
-        with subprocess.Popen([MINITX, "bench", *arguments, "--json"], stdout=output,
+        with subprocess.Popen([MINITX, "bench", *arguments, "--overwrite", "--json"], stdout=output,
                               stderr=subprocess.PIPE, text=True) as bench:
             for line in bench.stderr or []:
                 sys.stderr.write(line)

@@ -9,7 +9,10 @@ without `--overwrite`. The half of this bug that concerned `load` is CL2.
 
 ## Fix
 
-None; the bug stays open. A fresh node and a node on which an application has written zeros have the same bytes, and the
+`bench kv` and `bench hot` now require `--overwrite` for every run, and the check of contents is deleted. They refuse a file
+system's space even with that option, which would otherwise have lost its only protection.
+
+No check of contents can work. A fresh node and a node on which an application has written zeros have the same bytes, and the
 first must be accepted. Likewise, an application that moves one bit of the benchmark's bitmap leaves the same bytes as
 an allocation and a free by a killed benchmark.
 
@@ -24,9 +27,8 @@ set its bits too. A fix needs applications to declare their ranges, or `--overwr
 
 ## Cost
 
-None.
+Scripts that run those benchmarks need the option.
 
 ## Test
 
-`test_benchmark_keeps_zeros_that_an_application_wrote` in `tests/integration/test_open_client_bugs.py` is expected to
-fail.
+`test_benchmark_keeps_zeros_that_an_application_wrote` in `tests/integration/test_overwrite_protection.py`.

@@ -16,13 +16,14 @@ SHORT_RUN = ["--duration", "300ms", "--warm-up", "50ms", "--clients", "4"]
 
 
 def run_bench(cluster, *arguments):
-    report = cluster.run_json("bench", *arguments, *SHORT_RUN)
+    report = cluster.run_json("bench", *arguments, "--overwrite", *SHORT_RUN)
     assert (report["verified"], report["error_count"]) == (True, 0)
     return report
 
 
 def start_bench(cluster, *arguments):
-    command = [MINITX, "bench", *arguments, "--cluster", cluster.cluster_file, "--json"]
+    command = [MINITX, "bench", *arguments, "--overwrite", "--json",
+               "--cluster", cluster.cluster_file]
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
 

@@ -11,7 +11,8 @@ def test_timeout_of_the_final_check_is_reported_as_such(start_cluster):
     cluster = start_cluster(1, 1)
     pid = cluster.get_primary(0)["pid"]
     with subprocess.Popen(
-        [MINITX, "bench", "kv", "--cluster", cluster.cluster_file, "--json", "--clients", "2",
+        [MINITX, "bench", "kv", "--overwrite", "--cluster", cluster.cluster_file, "--json",
+         "--clients", "2",
          "--depth", "16", "--warm-up", "0s", "--duration", "5s", "--timeout", "2s"],
         stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
     ) as bench:

@@ -41,15 +41,6 @@ def test_backup_without_outcomes_keeps_every_committed_update(start_cluster, all
         assert not expected - actual
 
 
-def test_benchmark_keeps_zeros_that_an_application_wrote(start_cluster):
-    cluster = start_cluster(1, 1)
-    cluster.run("write", 0, 0, "zeros:4KiB")
-    cluster.run("bench", "kv", "--duration", "100ms", "--warm-up", "0s", check=False)
-    contents = cluster.run("read", 0, 0, 4096, "--raw", text=False).stdout
-    with expect_known_bug("KB16"):
-        assert not any(contents)
-
-
 # The lookup blocks on the FIFO. `minitx read` has no background thread.
 THREAD_COUNT_SCRIPT = """
 mkfifo "$3" && mount --bind "$3" /etc/resolv.conf || exit

@@ -4,7 +4,7 @@ import random
 import subprocess
 
 import pytest
-from local_cluster import MINITX, run_in_background, run_minitx, wait_until
+from local_cluster import MINITX, run_minitx, wait_until
 from mounts import mount_file_system, requires_fuse
 
 MIB = 1 << 20
@@ -109,52 +109,27 @@ def test_load_refuses_to_change_nonzero_bytes(cluster, tmp_path):
 
 def test_benchmarks_overwrite_each_other_and_leave_adjacent_data(cluster):
     cluster.run("write", 0, 4 * MIB - 8, "adjacent")
-    for arguments in BENCHMARKS + BENCHMARKS[::-1]:
-        run_benchmark(cluster, arguments)
-    run_benchmark(cluster, "kv --spread --region-size 8MiB --nodes 2")
-    run_benchmark(cluster, "fs")
-    run_benchmark(cluster, "kv")
+    for arguments in BENCHMARKS + BENCHMARKS[::-1] + [
+        "kv --spread --region-size 8MiB --nodes 2", "fs", "kv",
+    ]:
+        run_benchmark(cluster, f"{arguments} --overwrite")
     assert read_bytes(cluster, 0, 4 * MIB - 8, 8) == b"adjacent"
     assert cluster.run_json("fs", "check")["consistent"]
 
 
-@pytest.mark.parametrize("arguments", BENCHMARKS + ["hot --scenario rollback --downtime 10ms"])
-def test_benchmark_refuses_one_changed_byte_in_its_own_data(cluster, arguments):
-    run_benchmark(cluster, arguments)
-    data = bytes([read_bytes(cluster, 0, 0, 1)[0] ^ 1])
-    cluster.run("write", 0, 0, f"hex:{data.hex()}")
-    contents = read_bytes(cluster, 0, 0, 4 * MIB)
-    assert_refused(run_benchmark(cluster, arguments, check=False), "node_id=0 offset=0")
-    assert read_bytes(cluster, 0, 0, 4 * MIB) == contents
-    run_benchmark(cluster, f"{arguments} --overwrite")
-
-
-@pytest.mark.parametrize("arguments", ["kv", "hot --free", "hot --fill 0.5 --free"])
-def test_data_of_a_killed_benchmark_is_told_from_later_data(cluster, arguments):
-    def run_and_kill():
-        def get_commit_count():
-            return cluster.get_primary(0)["statistics"]["commit_count"]
-
-        first_count = get_commit_count()
-        with run_in_background(MINITX, "bench", *arguments.split(), "--clients", 2, "--duration",
-                               "60s", "--cluster", cluster.cluster_file) as process:
-            wait_until(lambda: get_commit_count() > first_count + 100 or process.poll(), "commits")
-            assert process.poll() is None
-        wait_until(lambda: cluster.get_primary(0)["statistics"]["connection_count"] <= 2,
-                   "the clients' exit")
-
-    run_and_kill()
-    run_and_kill()
-    cluster.run("write", 0, 4096, "user data")
-    for other_arguments in ["kv", "hot"]:
-        assert_refused(run_benchmark(cluster, other_arguments, check=False), "node_id=0")
-    assert read_bytes(cluster, 0, 4096, 9) == b"user data"
+@pytest.mark.parametrize("arguments", [
+    *BENCHMARKS, "hot --scenario queue", "hot --scenario rollback --downtime 10ms",
+])
+def test_benchmark_keeps_zeros_that_an_application_wrote(cluster, arguments):
+    cluster.run("write", 0, 0, "zeros:4KiB")
+    assert_refused(run_benchmark(cluster, arguments, check=False))
+    assert not any(any(read_bytes(cluster, node_id, 0, 4 * MIB)) for node_id in range(3))
 
 
 def test_kv_benchmark_refuses_the_free_space_of_a_file_system(cluster):
     cluster.run("fs", "format")
-    result = run_benchmark(cluster, "kv --spread --region-size 7MiB", check=False)
-    assert_refused(result, "file system")
+    result = run_benchmark(cluster, "kv --spread --region-size 7MiB --overwrite", check=False)
+    assert result.returncode == 1 and "file system" in result.stderr
     assert cluster.run_json("fs", "check")["consistent"]
 
 

@@ -90,7 +90,8 @@ def test_coroutine_needs_no_compiler_option(cluster, source_directory, options):
 
 def test_bench_is_a_separate_program_of_the_package(cluster, package_root, tmp_path):
     program = package_root / "usr/bin/minitx"
-    arguments = ["bench", "kv", "--cluster", cluster.cluster_file, "--duration", "100ms"]
+    arguments = ["bench", "kv", "--overwrite", "--cluster", cluster.cluster_file,
+                 "--duration", "100ms"]
     assert "updates/s" in run_program(program, *arguments, "--warm-up", "0s")
     copy = shutil.copy(program, tmp_path)
     result = subprocess.run([copy, *arguments], capture_output=True, text=True)

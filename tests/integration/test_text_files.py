@@ -64,7 +64,8 @@ def test_cluster_file_is_read_and_edited(cluster):
 
 
 def test_redirected_report_is_merged(cluster, tmp_path):
-    report = cluster.run("bench", "kv", "--duration", "100ms", "--warm-up", "0s", "--json").stdout
+    report = cluster.run("bench", "kv", "--overwrite", "--duration", "100ms", "--warm-up", "0s",
+                         "--json").stdout
     path = tmp_path / "report.json"
     outputs = set()
     for contents in list_variants(report):

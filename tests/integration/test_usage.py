@@ -25,7 +25,7 @@ CLUSTER_COMMANDS = [
     "enlarge --size 1GiB", "replace --host a --with b", "force-recovery --node 0", "top",
     "add-managers",
     "exporter", "backup --output unused", "fs check", "fs format", "fs mount .", "bench kv",
-    "bench fs", "bench hot",
+    "bench fs", "bench hot", "bench populate --fill 0.5",
 ]
 
 

@@ -83,7 +83,8 @@ def measure_overload(
         use_proxies=use_proxy,
         settings={"checkpoint_log_bytes": "64MiB", **BUFFER_SETTINGS},
     )
-    command = ["bench", *workload.arguments, "--json", "--clients", 4, "--duration", f"{seconds}s"]
+    command = ["bench", *workload.arguments, "--overwrite", "--json", "--clients", 4,
+               "--duration", f"{seconds}s"]
     with Cluster(directory, options) as cluster:
         cluster.wait_until_healthy()
         pin_servers(cluster)

@@ -123,7 +123,7 @@ CLI::App* add_bench_subcommand(CLI::App& bench, const std::string& name,
   add_load_options(command, *options);
   add_start_option(command, *options);
   command.add_flag("--overwrite", options->overwrites_data,
-                   "Also overwrite data that no benchmark wrote");
+                   "Overwrite bytes that an application may own; kv and hot require it");
   const CLI::Option* json_flag = command.add_flag("--json")->description("Print JSON");
   set_action(command, [options, json_flag, run_benchmark = std::move(run_benchmark)] {
     raise_descriptor_limit();

@@ -1,20 +1,32 @@
 // Node 0 holds the bitmap. An allocation stores its bit index in the slot's record on a second
 // node, and counts itself on a third. The slot's next minitransaction compares that record.
 #include <bit>
-#include <cmath>
 #include <deque>
 
 #include "bench/hot_workloads.h"
-#include "bench/stored_bitmap.h"
 
 namespace minitx::bench {
 namespace {
 
 constexpr uint32_t kParticipantCount = 3;
+constexpr uint64_t kBitmapOffset = 0;
+constexpr uint64_t kAllocationCounterOffset = 0;
 constexpr uint64_t kFirstRecordOffset = kWordBytes;
+constexpr uint64_t kMaxBitmapBytes = kScratchBytes - kFirstRecordOffset;
 // With frees, a slot holds this many bits, so that a freed bit has no recent writer.
 constexpr size_t kHeldBitCount = 4;
 enum OperationKindIndex : uint32_t { kAllocate, kFree };
+
+// Returns the same bits on every host.
+Bytes generate_initial_bitmap(const AllocateOptions& options) {
+  Bytes bitmap(options.bitmap_bytes, '\0');
+  RandomEngine random(options.bitmap_bytes);
+  std::bernoulli_distribution is_set(options.fill_fraction);
+  for (uint64_t index = 0; options.fill_fraction > 0 && index < 8 * bitmap.size(); ++index) {
+    if (is_set(random)) bitmap[index / 8] |= 1 << index % 8;
+  }
+  return bitmap;
+}
 
 struct AllocateState {
   explicit AllocateState(const AllocateOptions& allocate_options)
@@ -130,26 +142,17 @@ class AllocateWorkload final : public Workload {
     }
     state_.node_count = std::max(client.get_node_count(), kParticipantCount);
     state_.outcomes.begin_run(client, options);
-    const bool is_first_host = options.first_client_index == 0;
     MINITX_RETURN_IF_ERROR(
-        claim_footprints(client, options,
-                         {{0, 1, 0, kBitmapOffset + bitmap_bytes},
-                          {1, state_.node_count, 0, kFirstRecordOffset + record_bytes}},
-                         /*keeps_bitmap=*/!is_first_host));
-    const BitmapHeader header = {.bitmap_bytes = bitmap_bytes,
-                                 .fill_numerator = static_cast<uint64_t>(
-                                     std::llround(state_.options.fill_fraction * kFillDenominator)),
-                                 .node_count = state_.node_count,
-                                 .run_id = std::random_device()()};
-    header_bytes_ = encode_bitmap_header(header);
-    const Bytes bitmap = generate_initial_bitmap(header);
-    state_.initial_bit_count = count_set_bits(bitmap);
+        check_footprint(client, options, state_.node_count,
+                        std::max(bitmap_bytes, kFirstRecordOffset + record_bytes)));
+    const Bytes bitmap = generate_initial_bitmap(state_.options);
     for (size_t index = 0; index < bitmap_bytes / kWordBytes; ++index) {
       state_.expected_words[index] = load_integer(bitmap, index);
+      state_.initial_bit_count += std::popcount(load_integer(bitmap, index));
     }
-    if (!is_first_host) return {};
+    if (options.first_client_index != 0) return {};
     Minitransaction transaction;
-    transaction.write(0, 0, header_bytes_ + bitmap);
+    transaction.write(0, kBitmapOffset, bitmap);
     for (NodeId node_id = 1; node_id < state_.node_count; ++node_id) {
       transaction.write(node_id, kAllocationCounterOffset, encode_word(0));
     }
@@ -162,15 +165,12 @@ class AllocateWorkload final : public Workload {
 
   Status verify(Client& client, uint32_t killed_client_count, Counters&) override {
     Minitransaction transaction;
-    // Only the first host knows the header's run id.
-    transaction.compare(0, 0, header_bytes_.substr(0, kWordBytes + offsetof(BitmapHeader, run_id)))
-        .read(0, kBitmapOffset, state_.options.bitmap_bytes);
+    transaction.read(0, kBitmapOffset, state_.options.bitmap_bytes);
     for (NodeId node_id = 1; node_id < state_.node_count; ++node_id) {
       transaction.read(node_id, kAllocationCounterOffset, kWordBytes);
     }
     const TransactionResult result = client.create_session()->execute(transaction);
     MINITX_RETURN_IF_ERROR(result.status);
-    if (!result.committed) return {StatusCode::kCorruption, "the bitmap's header has changed"};
     uint64_t counted_bit_count = state_.initial_bit_count;
     for (const Bytes& counter : std::span(result.reads).subspan(1)) {
       counted_bit_count += decode_word(counter);
@@ -199,7 +199,6 @@ class AllocateWorkload final : public Workload {
 
  private:
   AllocateState state_;
-  Bytes header_bytes_;
 };
 
 }  // namespace

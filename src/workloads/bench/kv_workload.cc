@@ -240,7 +240,8 @@ class KvWorkload final : public Workload {
       layout_.key_stride_bytes = options.region_bytes / kValueBytes / node_key_count * kValueBytes;
     }
     layout_.outcomes.begin_run(client, bench_options);
-    return claim_footprints(client, bench_options, {get_footprint(bench_options)});
+    return check_footprint(client, bench_options, options.node_count,
+                           (node_key_count - 1) * layout_.key_stride_bytes + kValueBytes);
   }
 
   StatusOr<std::unique_ptr<Worker>> create_worker(ClientContext& context) override {
@@ -253,17 +254,6 @@ class KvWorkload final : public Workload {
   Status verify(Client&, uint32_t, Counters&) override { return {}; }
 
  private:
-  Footprint get_footprint(const BenchOptions& options) const {
-    const uint64_t stride_bytes = layout_.key_stride_bytes;
-    const uint64_t key_count = uint64_t{layout_.keys_per_node} * options.client_count;
-    const bool is_packed = stride_bytes == kValueBytes;
-    return {.node_count = layout_.options.node_count,
-            .offset = stride_bytes * layout_.keys_per_node * options.first_client_index,
-            .range_bytes = is_packed ? key_count * kValueBytes : kValueBytes,
-            .range_count = is_packed ? 1 : key_count,
-            .stride_bytes = stride_bytes};
-  }
-
   Layout layout_;
 };
 

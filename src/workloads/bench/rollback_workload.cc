@@ -148,9 +148,8 @@ class RollbackWorkload final : public Workload {
     options_ = &options;
     state_.node_count = std::max(client.get_node_count(), state_.options.nodes_per_update);
     state_.outcomes.begin_run(client, options);
-    const Footprint footprint = {.node_count = state_.node_count,
-                                 .range_bytes = (1 + state_.options.range_count) * kWordBytes};
-    MINITX_RETURN_IF_ERROR(claim_footprints(client, options, {footprint}));
+    MINITX_RETURN_IF_ERROR(check_footprint(client, options, state_.node_count,
+                                           (1 + state_.options.range_count) * kWordBytes));
     return clear_nodes(client, options, state_.node_count, kWordBytes);
   }
 

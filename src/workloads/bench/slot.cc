@@ -13,8 +13,7 @@ constexpr Duration kAbortDelay = std::chrono::milliseconds(5);
 
 Status clear_nodes(Client& client, const BenchOptions& options, uint32_t node_count,
                    uint64_t size_bytes) {
-  MINITX_RETURN_IF_ERROR(
-      claim_footprints(client, options, {{.node_count = node_count, .range_bytes = size_bytes}}));
+  MINITX_RETURN_IF_ERROR(check_footprint(client, options, node_count, size_bytes));
   if (options.first_client_index != 0) return {};
   const std::unique_ptr<Session> session = client.create_session();
   const Bytes zeros(size_bytes, '\0');

@@ -15,7 +15,7 @@ namespace minitx::bench {
 // These workloads overwrite only the start of each node, which the file system leaves unused.
 inline constexpr uint64_t kScratchBytes = uint64_t{4} << 20;
 
-// Claims and zeroes the first `size_bytes` of the first `node_count` nodes. See claim_footprints.
+// Zeroes the first `size_bytes` of the first `node_count` nodes, if check_footprint allows it.
 // Only the host with the first client writes.
 Status clear_nodes(Client& client, const BenchOptions& options, uint32_t node_count,
                    uint64_t size_bytes);

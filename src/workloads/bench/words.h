@@ -1,8 +1,7 @@
-// The 64-bit words that the kv and hot workloads store, which a later run can tell from other data.
+// The 64-bit words that the kv and hot workloads store.
 //
-// A word is a value of kValueBitCount bits, sign included, times kWordFactor. Sums of words are
-// words, so add items and allocation references work on them. Arbitrary bytes are a word with a
-// probability of 2^-24, and so is a word of which some bytes were overwritten.
+// A word is a value times kWordFactor, so that it has no run of zeros for the log to omit. Sums of
+// words are words, so add items and allocation references work on them.
 #pragma once
 
 #include <cstring>
@@ -34,16 +33,6 @@ inline uint64_t load_integer(ByteView bytes, size_t word_index = 0) {
 
 inline uint64_t decode_word(ByteView bytes, size_t word_index = 0) {
   return load_integer(bytes, word_index) * kInverseWordFactor;
-}
-
-// Returns the offset of the first 8 bytes that no benchmark wrote, or ByteView::npos. Zero is a
-// word. Precondition: `bytes` was read at a multiple of kWordBytes.
-inline size_t find_other_data(ByteView bytes) {
-  for (size_t index = 0; index < bytes.size() / kWordBytes; ++index) {
-    const uint64_t biased_value = decode_word(bytes, index) + (uint64_t{1} << (kValueBitCount - 1));
-    if (biased_value >> kValueBitCount != 0) return index * kWordBytes;
-  }
-  return ByteView::npos;
 }
 
 }  // namespace minitx::bench

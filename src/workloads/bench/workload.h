@@ -49,7 +49,7 @@ struct BenchOptions {
   ExecuteOptions execute_options;
   // The harness replaces 0 with a random seed.
   uint64_t seed = 0;
-  // Lets the run overwrite data that no benchmark wrote.
+  // Lets the run overwrite bytes that an application may own.
   bool overwrites_data = false;
 
   // Splits the latencies by whether an operation touched this node.

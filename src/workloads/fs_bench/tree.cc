@@ -6,7 +6,6 @@
 #include <map>
 
 #include "base/errors.h"
-#include "bench/words.h"
 #include "fs/status.h"
 #include "fs/volume.h"
 #include "minitx/fs/parallel.h"
@@ -247,9 +246,8 @@ Task<> remove_barrier(fs::FileSystem& file_system, const bench::BenchOptions& op
 
 StatusOr<std::unique_ptr<fs::FileSystem>> open_for_set_up(Client& client,
                                                           const bench::BenchOptions& options) {
-  const fs::FormatOptions format = {.may_overwrite = [&options](ByteView data) {
-    return options.overwrites_data || bench::find_other_data(data) == ByteView::npos;
-  }};
+  const fs::FormatOptions format = {
+      .may_overwrite = [&options](ByteView) { return options.overwrites_data; }};
   return make_status_or(
       fs::FileSystem::open(client, {.use_background_thread = false, .format = format}));
 }
