@@ -1,9 +1,11 @@
 """Input files mean the same however an editor saved them, and paths are printed safely."""
 
 import os
+import tomllib
 
 import pytest
 from local_cluster import run_minitx
+from loopback_hosts import reserve_hosts, start_on_hosts
 
 LINE_BREAKS = ["\n", "\r\n", "\r", "\v", "\f", "\x85", "\u2028", "\u2029"]
 ENCODINGS = ["utf-8-sig", "utf-16-le", "utf-16-be", "utf-32-le", "utf-32-be"]
@@ -53,6 +55,51 @@ def test_comment_does_not_hide_a_host(tmp_path):
         run_minitx("init", "--dir", tmp_path / str(index), "--nodes", 1, "--hosts-file", path)
         text = (tmp_path / str(index) / "cluster.toml").read_text()
         assert all(f'"{host}:' in text for host in hosts), index
+
+
+@pytest.mark.parametrize("character", "\xa0\xad\u200b\u200e\u202f\u2060\u3000\u3164\ufe0f\ufeff",
+                         ids=ascii)
+def test_init_refuses_an_invisible_character_in_a_name(tmp_path, character):
+    path = tmp_path / "hosts"
+    path.write_text(f"127.0.0.1 rack-a # {character}\n127.0.0.2 rack-a{character}\n")
+    for location, arguments in [
+        ("hosts:2", ["--hosts-file", path]),
+        ("zone", ["--hosts", f"127.0.0.1@rack{character}a"]),
+        ("host", ["--hosts", f"{character}127.0.0.1"]),
+        ("--data-root", ["--hosts", "127.0.0.1", "--data-root", f"{tmp_path}/data{character}"]),
+        ("etcd", ["--hosts", "127.0.0.1", "--etcd", f"http://localhost{character}:1"]),
+    ]:
+        result = run_minitx("init", "--dir", tmp_path / "new", "--nodes", 1, *arguments,
+                            check=False)
+        assert result.returncode == 2 and location in result.stderr, result.stderr
+        assert f"\\u{ord(character):04X}" in result.stderr
+    assert not (tmp_path / "new").exists()
+
+
+def test_zones_that_look_the_same_are_one_zone(allocate_cluster):
+    cluster, hosts = allocate_cluster(), reserve_hosts(4)
+    zones = ["gen\xe8ve", "gene\u0300ve", "east", "east"]
+    start_on_hosts(cluster, [f"{host}@{zone}" for host, zone in zip(hosts, zones)],
+                   "--replicas", 2)
+    cluster.run("add-nodes", "--nodes", 4)
+    nodes = tomllib.loads(cluster.cluster_file.read_text())["nodes"]
+    assert len(nodes) == 6
+    for node in nodes:
+        indexes = [hosts.index(replica["address"].split(":")[0]) for replica in node["replicas"]]
+        assert sorted(index // 2 for index in indexes) == [0, 1]
+
+
+def test_cluster_file_takes_an_invisible_character_only_as_an_escape(cluster):
+    cluster.run("write", 0, 0, "kept")
+    cluster.stop()
+    (cluster.directory / "node-0-0").rename(cluster.directory / "node-0-0\xa0")
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace("node-0-0", "node-0-0\xa0"))
+    result = cluster.run("up", "--format", check=False)
+    assert result.returncode == 2 and '"node-0-0\\u00A0"' in result.stderr
+    cluster.cluster_file.write_text(text.replace("node-0-0", "node-0-0\\u00a0"))
+    cluster.start()
+    assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
 
 
 def test_cluster_file_is_read_and_edited(cluster):

@@ -1,2 +1,4 @@
 find_package(tomlplusplus REQUIRED)
-minitx_add_module(config DEPENDS minitx_base absl::time tomlplusplus::tomlplusplus)
+pkg_check_modules(utf8proc REQUIRED IMPORTED_TARGET GLOBAL libutf8proc)
+minitx_add_module(config
+  DEPENDS minitx_base absl::time PkgConfig::utf8proc tomlplusplus::tomlplusplus)

@@ -1,5 +1,8 @@
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -11,6 +14,8 @@
 #include "config/address.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
+#include "config/names.h"
+#include "config/toml_text.h"
 #include "config/units.h"
 
 namespace minitx {
@@ -243,11 +248,35 @@ class ClusterFileParser {
   absl::flat_hash_map<std::string, uint32_t> first_lines_;
 };
 
+// A string may have an invisible character only as an escape, which an editor shows. Zones need
+// no check, because they are compared by normalize_name.
+void check_visible_strings(const toml::node& value, const std::vector<std::string>& lines) {
+  if (const toml::table* table = value.as_table()) {
+    for (const auto& [key, element] : *table) {
+      if (key != "zone") check_visible_strings(element, lines);
+    }
+  } else if (const toml::array* array = value.as_array()) {
+    for (const toml::node& element : *array) check_visible_strings(element, lines);
+  } else if (value.is_string() && has_invisible_character(value.as_string()->get())) {
+    const std::string& text = value.as_string()->get();
+    const std::string escaped_text = quote_string(text);
+    if (absl::StrContains(absl::AsciiStrToLower(lines[value.source().begin.line - 1]),
+                          absl::AsciiStrToLower(escaped_text)))
+      return;
+    const std::string message = fmt::format(
+        "{} has an invisible character; remove it, or write the string as shown here to keep it",
+        escaped_text);
+    throw toml::parse_error(message.c_str(), value.source());
+  }
+}
+
 }  // namespace
 
 StatusOr<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path) {
   try {
-    return ClusterFileParser(path).parse_cluster(toml::parse(text, path));
+    const toml::table root = toml::parse(text, path);
+    check_visible_strings(root, absl::StrSplit(std::string(text), '\n'));
+    return ClusterFileParser(path).parse_cluster(root);
   } catch (const toml::parse_error& error) {
     return make_error(StatusCode::kInvalidArgument, "{}:{}: {}", path, error.source().begin.line,
                       error.description());

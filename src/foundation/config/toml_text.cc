@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "config/names.h"
 #include "config/units.h"
 
 namespace minitx {
@@ -22,7 +23,7 @@ std::string format_process(const std::string& address, const std::string& data_d
 std::string quote_string(const std::string& text) {
   std::ostringstream output;
   output << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
-  return output.str();
+  return escape_invisible_characters(output.str());
 }
 
 std::string get_stored_path(const std::string& path, const std::filesystem::path& directory) {

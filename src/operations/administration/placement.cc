@@ -16,6 +16,7 @@
 #include "config/cluster_file.h"
 #include "config/cluster_process.h"
 #include "config/files.h"
+#include "config/names.h"
 
 namespace minitx {
 namespace {
@@ -103,13 +104,19 @@ Status validate_server_host(const std::string& host) {
                     "invalid host \"{}\": expected the IP address of one machine", host);
 }
 
+StatusOr<Host> make_host(const std::string& name, const std::string& zone) {
+  MINITX_RETURN_IF_ERROR(validate_name("host", name));
+  MINITX_RETURN_IF_ERROR(validate_server_host(name));
+  MINITX_RETURN_IF_ERROR(validate_name("zone", zone));
+  return Host{name, zone};
+}
+
 }  // namespace
 
 StatusOr<Host> parse_host(std::string_view text) {
   const std::pair<std::string, std::string> parts =
       absl::StrSplit(std::string(text), absl::MaxSplits('@', 1));
-  MINITX_RETURN_IF_ERROR(validate_server_host(parts.first));
-  return Host{parts.first, parts.second};
+  return make_host(parts.first, parts.second);
 }
 
 StatusOr<std::vector<Host>> parse_host_list(std::string_view text, std::string_view path) {
@@ -120,13 +127,15 @@ StatusOr<std::vector<Host>> parse_host_list(std::string_view text, std::string_v
     std::vector<std::string> fields = absl::StrSplit(lines[index].substr(0, lines[index].find('#')),
                                                      absl::ByAnyChar(" \t\r@"), absl::SkipEmpty());
     if (fields.empty()) continue;
-    const Status status = fields.size() <= 2 ? validate_server_host(fields[0])
-                                             : Status(StatusCode::kInvalidArgument,
-                                                      "expected a host and an optional zone");
-    if (!status.ok())
-      return make_error(status.code(), "{}:{}: {}", path, index + 1, status.message());
-    fields.resize(2);
-    hosts.push_back({fields[0], fields[1]});
+    fields.resize(std::max<size_t>(fields.size(), 2));
+    const StatusOr<Host> host = fields.size() == 2 ? make_host(fields[0], fields[1])
+                                                   : Status(StatusCode::kInvalidArgument,
+                                                            "expected a host and an optional zone");
+    if (!host.ok()) {
+      return make_error(host.status().code(), "{}:{}: {}", path, index + 1,
+                        host.status().message());
+    }
+    hosts.push_back(*host);
   }
   return hosts;
 }
@@ -169,20 +178,22 @@ AddressAllocator skip_ports(AddressAllocator allocate_address, uint16_t max_port
 Status place_nodes(const PlacementOptions& options, const AddressAllocator& allocate_address,
                    ClusterConfig& config) {
   MINITX_RETURN_IF_ERROR(validate_options(options, config.nodes.size()));
-  std::vector<HostLoad> loads = get_host_loads(options.hosts, config);
+  std::vector<Host> hosts = options.hosts;
+  for (Host& host : hosts) host.zone = normalize_name(host.zone);
+  std::vector<HostLoad> loads = get_host_loads(hosts, config);
   std::vector<std::vector<size_t>> host_indexes(options.node_count);
   for (size_t round = 0; round < options.replica_count; ++round) {
     for (size_t index = 0; index < host_indexes.size(); ++index) {
       // The primaries of one host get different successors, which then share its failover.
       const size_t lap = (config.nodes.size() + index) / options.hosts.size();
       const size_t rotation = lap % std::max<size_t>(options.hosts.size() - 1, 1);
-      choose_host(options.hosts, rotation, loads, host_indexes[index]);
+      choose_host(hosts, rotation, loads, host_indexes[index]);
     }
   }
   for (const std::vector<size_t>& indexes : host_indexes) {
     NodeConfig node{.size_bytes = options.node_size_bytes};
     for (const size_t index : indexes) {
-      const Host& host = options.hosts[index];
+      const Host& host = hosts[index];
       MINITX_ASSIGN_OR_RETURN(std::string address, allocate_address(host.name));
       node.replicas.push_back({std::move(address),
                                fmt::format("{}/node-{}-{}", options.data_root, config.nodes.size(),
@@ -197,7 +208,9 @@ Status place_nodes(const PlacementOptions& options, const AddressAllocator& allo
 std::vector<std::string> choose_manager_hosts(const std::vector<Host>& hosts, size_t count) {
   absl::flat_hash_map<std::string, size_t> counts_by_zone;
   std::multimap<size_t, std::string> names_by_rank;
-  for (const Host& host : hosts) names_by_rank.emplace(counts_by_zone[host.zone]++, host.name);
+  for (const Host& host : hosts) {
+    names_by_rank.emplace(counts_by_zone[normalize_name(host.zone)]++, host.name);
+  }
   std::vector<std::string> names;
   for (const auto& [rank, name] : names_by_rank) {
     if (names.size() < count) names.push_back(name);

@@ -6,6 +6,7 @@
 
 #include "config/cluster_file.h"
 #include "config/files.h"
+#include "config/names.h"
 #include "config/text.h"
 #include "config/units.h"
 
@@ -74,7 +75,11 @@ void add_host_options(CLI::App& command, PlacementOptions& placement) {
       ->type_name("FILE")
       ->excludes(hosts);
   command.add_option("--data-root", placement.data_root, "Parent of the data directories")
-      ->transform([](const std::string& path) { return std::filesystem::absolute(path); })
+      ->transform([](const std::string& path) {
+        const Status status = validate_name("directory", path);
+        if (!status.ok()) throw CLI::ValidationError(status.message());
+        return std::filesystem::absolute(path);
+      })
       ->type_name("DIRECTORY")
       ->capture_default_str();
 }

@@ -9,6 +9,7 @@
 #include "config/cluster_file.h"
 #include "config/cluster_process.h"
 #include "config/files.h"
+#include "config/names.h"
 #include "config/text.h"
 #include "etcd/etcd_gateway.h"
 #include "runtime/credentials.h"
@@ -64,6 +65,9 @@ Status run_init(InitOptions options) {
   MINITX_RETURN_IF_ERROR(check_local_address_space(config, list_processes(config)));
   if (options.is_for_restore) config.restored_node_count = config.nodes.size();
   config.etcd_endpoints = options.etcd_endpoints;
+  for (const std::string& endpoint : config.etcd_endpoints) {
+    MINITX_RETURN_IF_ERROR(validate_name("etcd endpoint", endpoint));
+  }
   if (!config.etcd_endpoints.empty()) {
     MINITX_RETURN_IF_ERROR(EtcdGateway::create(config.etcd_endpoints, "").status());
   }
