@@ -129,6 +129,8 @@ def measure_load(directory: str, bench_arguments: list[str], per_process: bool) 
         "; per commit record, with set-up:",
         *(f"{name}={totals[f'{name}_count'] / totals['commit_count']:.3f}" for name in EVENT_NAMES),
     )
+    exchange_counts = report.get("exchanges_per_operation", {})
+    print("exchanges:", *(f"{name}={count:.2f}" for name, count in exchange_counts.items()))
 
 
 def main() -> None:
@@ -137,6 +139,8 @@ def main() -> None:
     parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--node-size", default="64MiB")
     parser.add_argument("--workload", default="fs", choices=["fs", "kv"])
+    parser.add_argument("--fill", type=float,
+                        help="populate this fraction of the inodes, and run the populated scenario")
     parser.add_argument("--idle-seconds", type=float, default=0, help="measure idle CPU afterwards")
     parser.add_argument("--per-process", action="store_true",
                         help="also read each process's CPU clock and memory")
@@ -145,6 +149,10 @@ def main() -> None:
         try:
             run_minitx("up", "--dir", directory, "--nodes", arguments.nodes,
                        "--replicas", arguments.replicas, "--node-size", arguments.node_size)
+            if arguments.fill is not None:
+                print(run_minitx("bench", "populate", "--cluster", directory,
+                                 "--fill", arguments.fill).decode(), end="")
+                bench_arguments += ["--scenario", "populated"]
             measure_load(directory, [arguments.workload, *bench_arguments], arguments.per_process)
             for _ in range(IDLE_INTERVAL_COUNT if arguments.idle_seconds > 0 else 0):
                 measure_idle(directory, arguments.idle_seconds)
