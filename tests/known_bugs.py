@@ -1,4 +1,4 @@
-"""Marks the assertions that fail because of a bug under "Known issues" in README.md."""
+"""Marks the assertions that fail because of a bug in docs/known-issues.md."""
 
 import contextlib
 from collections.abc import Iterator
@@ -17,4 +17,4 @@ def expect_known_bug(bug_id: str, is_race: bool = False) -> Iterator[None]:
     except AssertionError as error:
         pytest.xfail(f"{bug_id}: {error}".splitlines()[0])
     if not is_race:
-        pytest.fail(f"bug_id={bug_id} did not show; remove its marker and its row in README.md")
+        pytest.fail(f"bug_id={bug_id} did not show; remove its marker and its known issue")

@@ -1,6 +1,6 @@
 # Bugs
 
-One file per bug: who found it, how it showed, its cause, the fix, its cost and its test. The README lists [those that are open](../../README.md#known-issues).
+One file per bug: who found it, how it showed, its cause, the fix, its cost and its test. The manual lists [those that are open](../../docs/known-issues.md).
 
 | Bug | What happened |
 |---|---|
