@@ -67,6 +67,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [fuzzing-findings](fuzzing-findings.md) | Fuzzing by editing valid data, and the defects found. |
 | Measurement | [peer-benchmarks](peer-benchmarks.md) | Comparing with Valkey, etcd and ZooKeeper under equal load. |
 | | [floor-probe](floor-probe.md) | What the floor of a dense cluster does, and what it leaves out. |
+| | [populated-benchmark](populated-benchmark.md) | Exact checks for updates on any file of a full file system, and what cold clients cost. |
 | | [commit-path](commit-path.md) | The CPU cost of a commit, its floor, and the ratios to the peers. |
 | | [earlier-figures](earlier-figures.md) | The manual's figures and run logs of 0.1.0 to 0.2.1. |
 | | [baseline](baseline.md) | The figures of the tag `baseline`. |

@@ -134,7 +134,7 @@ def capture_connection(cluster):
 
 
 def parse_token(answer):
-    """Returns the encoded token of the Welcome in `answer`; src/foundation/base/codec.h has the format."""
+    """Returns the encoded token of the Welcome in `answer`; base/codec.h has the format."""
     while answer[FRAME_HEADER_BYTES] != WELCOME_TYPE:
         frame_bytes = FRAME_HEADER_BYTES + int.from_bytes(answer[:FRAME_HEADER_BYTES], "little")
         answer = answer[frame_bytes:]
