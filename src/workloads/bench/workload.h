@@ -49,7 +49,7 @@ struct BenchOptions {
   ExecuteOptions execute_options;
   // The harness replaces 0 with a random seed.
   uint64_t seed = 0;
-  // Lets the run overwrite data that no benchmark wrote.
+  // Lets the run overwrite bytes that an application may own.
   bool overwrites_data = false;
 
   // Splits the latencies by whether an operation touched this node.
@@ -141,6 +141,8 @@ class Workload : public WorkloadDescription {
   // Runs in the parent process after this host's clients have exited, `killed_client_count` of
   // them in the middle of their work. May add to `counters`. An error makes `verified` false.
   virtual Status verify(Client& client, uint32_t killed_client_count, Counters& counters) = 0;
+  // Runs in the parent process after verify, or if the clients failed to start.
+  virtual Status tear_down(Client& /*client*/) { return {}; }
   // Runs after verify. Adds what a merge of several hosts' reports needs besides counters.
   virtual void add_measurements(Measurements& /*measurements*/) {}
 };
