@@ -7,7 +7,7 @@
 
 namespace minitx {
 
-// Keeps only its size. That suffices for replay, which never reads the image.
+// Keeps no bytes. That suffices for replay, which never reads the image.
 class DiscardingImage final : public Image {
  public:
   uint64_t get_size() const override { return size_; }
@@ -15,10 +15,18 @@ class DiscardingImage final : public Image {
   bool load_range(uint64_t, uint64_t) override { return false; }
   ByteView read(uint64_t, uint64_t) override { return {}; }
   char* modify(uint64_t, uint64_t) override { return nullptr; }
-  void write(uint64_t, ByteView) override {}
+  void write(uint64_t, ByteView data) override {
+    ++write_count_;
+    written_bytes_ += data.size();
+  }
+
+  uint64_t get_write_count() const { return write_count_; }
+  uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
   uint64_t size_ = 0;
+  uint64_t write_count_ = 0;
+  uint64_t written_bytes_ = 0;
 };
 
 }  // namespace minitx

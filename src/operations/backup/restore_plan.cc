@@ -26,8 +26,8 @@ std::set<AttemptId> find_committed_attempts(const NodeReports& reports) {
   return attempt_ids;
 }
 
-// For a backup without outcomes. An attempt that has no such proof holds its locks on every
-// participant, so no other update has read its writes, and the state without it is serializable.
+// For a backup without outcomes. An attempt that has no such proof is aborted if a vote is missing,
+// and otherwise undecided.
 void presume_aborts(const NodeReports& reports, RestorePlan& plan) {
   const std::set<AttemptId> committed_attempts = find_committed_attempts(reports);
   std::map<AttemptId, size_t> vote_counts;
@@ -35,7 +35,9 @@ void presume_aborts(const NodeReports& reports, RestorePlan& plan) {
     for (const VoteReport& vote : report.open_votes) {
       if (committed_attempts.contains(vote.attempt_id)) continue;
       plan.aborted_attempts[node_id].push_back(vote.attempt_id);
-      plan.undecided_update_count += ++vote_counts[vote.attempt_id] == vote.participant_count;
+      if (++vote_counts[vote.attempt_id] == vote.participant_count) {
+        plan.undecided_attempts.insert(vote.attempt_id);
+      }
     }
   }
 }

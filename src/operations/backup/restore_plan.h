@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "backup/verification.h"
 
@@ -15,8 +16,8 @@ using NodeReports = std::map<NodeId, NodeReport>;
 struct RestorePlan {
   // By node id.
   std::vector<std::vector<AttemptId>> aborted_attempts;
-  // The updates that are aborted only because the backup does not record their outcome.
-  size_t undecided_update_count = 0;
+  // The backup has all votes of these attempts, but not their outcome. A restore refuses it then.
+  std::set<AttemptId> undecided_attempts;
   uint64_t backup_id = 0;
 };
 

@@ -7,6 +7,7 @@ minitx_add_module(cli DEPENDS
   minitx_fs_journal
   minitx_monitoring
   minitx_mount
+  minitx_salvage
   minitx_server
   nlohmann_json::nlohmann_json
 )

@@ -12,11 +12,13 @@
 #include "base/node_ids.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
+#include "cli/etcd_state.h"
+#include "cli/progress_printer.h"
+#include "cli/salvage_command.h"
 #include "config/cluster_file.h"
 #include "config/files.h"
 #include "config/text.h"
 #include "config/units.h"
-#include "etcd/etcd_state_store.h"
 #include "manager/cluster_state.h"
 #include "server/address_space.h"
 #include "server/directory_ownership.h"
@@ -41,26 +43,6 @@ struct RestoreOptions {
 struct InspectOptions {
   std::string directory;
   bool prints_json = false;
-};
-
-// Prints "<verb> N of M <noun>s" to stderr, at most once a second.
-class ProgressPrinter {
- public:
-  ProgressPrinter(const char* verb, size_t total_count, const char* noun)
-      : verb_(verb), total_(format_count(total_count, noun)) {}
-
-  void count_item() {
-    ++count_;
-    if (absl::Now() - print_time_ < absl::Seconds(1)) return;
-    print_time_ = absl::Now();
-    fmt::print(stderr, "{} {} of {}\n", verb_, count_, total_);
-  }
-
- private:
-  const char* verb_;
-  std::string total_;
-  size_t count_ = 0;
-  absl::Time print_time_ = absl::Now();
 };
 
 // Verifies those of `node_ids` that are not in `reports`, and adds them.
@@ -149,17 +131,19 @@ StatusOr<RestorePlan> verify_and_plan_restore(const std::string& directory, cons
                         status.message());
     }
   }
-  return plan_restore(catalog, reports);
+  RestorePlan plan = plan_restore(catalog, reports);
+  if (plan.undecided_attempts.empty()) return plan;
+  return make_error(
+      StatusCode::kFailedPrecondition,
+      "the backup, of release 0.2.1 or earlier, does not record the outcome of {} in "
+      "progress at its cut; `minitx salvage --from {} --output DIRECTORY` lists each, "
+      "and converts the backup",
+      format_count(plan.undecided_attempts.size(), "update"), directory);
 }
 
 StatusOr<ClusterState> load_etcd_state(const ClusterConfig& config) {
-  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
-  MINITX_ASSIGN_OR_RETURN(const auto store, create_etcd_state_store(*loop, config));
-  std::optional<StatusOr<StoredState>> result;
-  store->load([&](StatusOr<StoredState> loaded) { result = std::move(loaded); });
-  loop->run_until([&] { return result.has_value(); });
-  MINITX_ASSIGN_OR_RETURN(const StoredState stored, *std::move(result));
-  return decode_state(config.cluster_id, stored.values);
+  MINITX_ASSIGN_OR_RETURN(const StateValues values, load_etcd_values(config));
+  return decode_state(config.cluster_id, values);
 }
 
 // Fails if etcd records that a node of `replicas` has served since the backup, because the managers
@@ -226,12 +210,6 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
       const RestorePlan plan,
       verify_and_plan_restore(options.backup_directory, catalog, config.cluster_id, replicas));
   MINITX_RETURN_IF_ERROR(check_etcd_state(catalog, plan.backup_id, config, replicas));
-  if (plan.undecided_update_count > 0) {
-    fmt::print(stderr,
-               "warning: the restore omits {} in progress at the cut, because a backup of release "
-               "0.2.1 or earlier does not record whether such an update committed\n",
-               format_count(plan.undecided_update_count, "update"));
-  }
   ProgressPrinter progress("restored", replicas.size(), "replica");
   MINITX_RETURN_IF_ERROR(restore_replicas(options.backup_directory, plan, config.cluster_id,
                                           replicas, [&] { progress.count_item(); }));
@@ -257,7 +235,7 @@ StatusOr<nlohmann::ordered_json> inspect_backup(const std::string& directory) {
       {"time", catalog.time},
       {"failure_epoch", catalog.failure_epoch},
       {"node_count", catalog.nodes.size()},
-      {"undecided_update_count", plan_restore(catalog, reports).undecided_update_count},
+      {"undecided_update_count", plan_restore(catalog, reports).undecided_attempts.size()},
       {"verified_bytes", sum_verified_bytes(reports)},
       {"notes", notes}};
 }
@@ -349,6 +327,7 @@ void register_backup_commands(CLI::App& app) {
   register_backup_command(app);
   register_restore_command(app);
   register_inspect_command(app);
+  register_salvage_command(app);
 }
 
 }  // namespace minitx::cli

@@ -19,6 +19,7 @@
 #include "server/directory_ownership.h"
 #include "server/heap_trimmer.h"
 #include "server/process_lock.h"
+#include "server/tombstone.h"
 
 namespace minitx {
 namespace {
@@ -55,6 +56,7 @@ class Server {
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
                                                   [this](int number) { handle_signal(number); }));
     MINITX_ASSIGN_OR_RETURN(lock_, acquire_process_lock(process_));
+    MINITX_RETURN_IF_ERROR(check_no_tombstone(process_));
     protect_data_directory(process_);
     MINITX_ASSIGN_OR_RETURN(
         disk_, open_disk(*loop_, process_.data_directory, OpenMode::kCreateIfMissing,

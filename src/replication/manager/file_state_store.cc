@@ -54,6 +54,38 @@ uint64_t compute_base_hash(uint64_t generation, ByteView payload) {
   return XXH3_64bits_withSeed(payload.data(), payload.size(), generation);
 }
 
+struct StateFiles {
+  MirroredValue base;
+  MirroredValue changes;
+  uint64_t base_hash = 0;
+  StateValues values;
+  // The subset of `values` that is in the changes file.
+  StateValues recent_values;
+};
+
+StatusOr<StateFiles> read_state_files(Disk& disk) {
+  StateFiles files;
+  MINITX_ASSIGN_OR_RETURN(files.base, read_optional_value(disk, kBaseFileName));
+  MINITX_ASSIGN_OR_RETURN(files.changes, read_optional_value(disk, kChangesFileName));
+  std::vector<StoredValue> values;
+  if (files.base.generation != 0 && !decode_into(files.base.payload, values)) {
+    return make_damage_error(disk, kBaseFileName, 0, "malformed manager state");
+  }
+  Changes changes;
+  if (files.changes.generation != 0 && !decode_into(files.changes.payload, changes)) {
+    return make_damage_error(disk, kChangesFileName, 0, "malformed manager state");
+  }
+  files.base_hash = compute_base_hash(files.base.generation, files.base.payload);
+  for (const StoredValue& value : values) files.values.emplace(value.key, value.value);
+  if (changes.base_hash == files.base_hash) {
+    for (const StoredValue& value : changes.values) {
+      files.recent_values.emplace(value.key, value.value);
+    }
+  }
+  set_values(files.recent_values, files.values);
+  return files;
+}
+
 class FileStateStore final : public StateStore, private FailureOnlyStorageHandler {
  public:
   FileStateStore(Scheduler& scheduler, Disk& disk)
@@ -100,28 +132,13 @@ class FileStateStore final : public StateStore, private FailureOnlyStorageHandle
  private:
   Status open_files() {
     if (base_file_) return {};
-    MINITX_ASSIGN_OR_RETURN(const auto base, read_optional_value(context_.disk, kBaseFileName));
-    MINITX_ASSIGN_OR_RETURN(const auto later, read_optional_value(context_.disk, kChangesFileName));
-    std::vector<StoredValue> values;
-    if (base.generation != 0 && !decode_into(base.payload, values)) {
-      return make_damage_error(context_.disk, kBaseFileName, 0, "malformed manager state");
-    }
-    Changes changes;
-    if (later.generation != 0 && !decode_into(later.payload, changes)) {
-      return make_damage_error(context_.disk, kChangesFileName, 0, "malformed manager state");
-    }
-    base_generation_ = base.generation;
-    base_hash_ = compute_base_hash(base.generation, base.payload);
-    state_ = {base.generation + later.generation};
-    for (const StoredValue& value : values) state_.values.emplace(value.key, value.value);
-    recent_values_.clear();
-    if (changes.base_hash == base_hash_) {
-      for (const StoredValue& value : changes.values)
-        recent_values_.emplace(value.key, value.value);
-    }
-    set_values(recent_values_, state_.values);
-    base_file_ = std::make_unique<MirroredFile>(context_, kBaseFileName, base);
-    changes_file_ = std::make_unique<MirroredFile>(context_, kChangesFileName, later);
+    MINITX_ASSIGN_OR_RETURN(StateFiles files, read_state_files(context_.disk));
+    base_generation_ = files.base.generation;
+    base_hash_ = files.base_hash;
+    state_ = {files.base.generation + files.changes.generation, std::move(files.values)};
+    recent_values_ = std::move(files.recent_values);
+    base_file_ = std::make_unique<MirroredFile>(context_, kBaseFileName, files.base);
+    changes_file_ = std::make_unique<MirroredFile>(context_, kChangesFileName, files.changes);
     return {};
   }
 
@@ -157,6 +174,11 @@ class FileStateStore final : public StateStore, private FailureOnlyStorageHandle
 };
 
 }  // namespace
+
+StatusOr<StateValues> read_state_values(Disk& disk) {
+  MINITX_ASSIGN_OR_RETURN(StateFiles files, read_state_files(disk));
+  return std::move(files.values);
+}
 
 std::unique_ptr<StateStore> create_file_state_store(Scheduler& scheduler, Disk& disk) {
   return std::make_unique<FileStateStore>(scheduler, disk);

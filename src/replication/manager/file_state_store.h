@@ -12,5 +12,7 @@ namespace minitx {
 
 // An empty directory has version 0. `scheduler` and `disk` must outlive the store.
 std::unique_ptr<StateStore> create_file_state_store(Scheduler& scheduler, Disk& disk);
+// Returns the values that such a store would load. It blocks, and changes no file.
+StatusOr<StateValues> read_state_values(Disk& disk);
 
 }  // namespace minitx

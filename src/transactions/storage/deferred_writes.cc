@@ -85,6 +85,14 @@ void DeferredWrites::drop_copied_runs(uint32_t chunk_index) {
   if (chunk->second.uncopied.empty()) chunks_.erase(chunk);
 }
 
+void DeferredWrites::visit_writes(uint32_t chunk_index,
+                                  absl::FunctionRef<void(uint32_t, ByteView)> visitor) const {
+  const auto chunk = chunks_.find(chunk_index);
+  if (chunk == chunks_.end()) return;
+  visit_valid_runs(chunk->second.copied, visitor);
+  visit_valid_runs(chunk->second.uncopied, visitor);
+}
+
 Bytes DeferredWrites::take_runs(uint32_t chunk_index) {
   auto chunk = chunks_.extract(chunk_index);
   if (!chunk) return {};

@@ -17,6 +17,9 @@ class DeferredWrites {
   void copy_runs(uint32_t chunk_index, AlignedBuffer& output);
   // Precondition: the extents from which the chunk will be loaded include the copied runs.
   void drop_copied_runs(uint32_t chunk_index);
+  // Visits the runs of a chunk, oldest first.
+  void visit_writes(uint32_t chunk_index,
+                    absl::FunctionRef<void(uint32_t chunk_offset, ByteView)> visitor) const;
   // Removes and returns the runs of a chunk, oldest first.
   Bytes take_runs(uint32_t chunk_index);
   void clear() { chunks_.clear(); }

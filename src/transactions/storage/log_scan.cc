@@ -41,7 +41,10 @@ class LogScanner {
               .span_cache = SpanCache(max_cache_bytes)},
         reader_(kReadSpanCount * span_bytes) {}
 
-  StatusOr<LogScan> scan_directory() {
+  LogScan take_scan() { return std::move(scan_); }
+
+  // After kCorruption, the scan has the frames before the damage.
+  Status scan_directory() {
     MINITX_ASSIGN_OR_RETURN(const NewestSegment confirmed, read_log_confirmation(disk_));
     if (confirmed.log_id == anchor_.log_id &&
         confirmed.get_fields() > newest_segment_.get_fields()) {
@@ -49,12 +52,21 @@ class LogScanner {
     }
     MINITX_ASSIGN_OR_RETURN(scan_.file_names, list_segment_files(disk_));
     MINITX_ASSIGN_OR_RETURN(const auto file_names, disk_.list_files());
+    Status first_damage;
     for (const std::string& name : file_names) {
       // The files are renamed before the first NewestSegment is stored.
       if (is_segment_name(name) || (may_have_legacy_names_ && is_legacy_segment_name(name))) {
-        MINITX_RETURN_IF_ERROR(classify_file(name));
+        const Status status = classify_file(name);
+        if (status.code() != StatusCode::kCorruption) MINITX_RETURN_IF_ERROR(status);
+        if (first_damage.ok()) first_damage = status;
       }
     }
+    const Status status = scan_segments();
+    return first_damage.ok() ? status : first_damage;
+  }
+
+ private:
+  Status scan_segments() {
     std::ranges::sort(live_segments_, {}, &LogSegment::sequence);
     for (size_t index = 0; index < live_segments_.size(); ++index) {
       MINITX_RETURN_IF_ERROR(check_segment_start(live_segments_[index], index));
@@ -79,10 +91,9 @@ class LogScanner {
                                fmt::format("invalid log frame, but the segment has synced_bytes={}",
                                            newest_segment_.synced_bytes));
     }
-    return std::move(scan_);
+    return {};
   }
 
- private:
   Status classify_file(const std::string& name) {
     MINITX_ASSIGN_OR_RETURN(const auto file, disk_.open_file(name, OpenMode::kExisting));
     AlignedBuffer block;
@@ -220,7 +231,18 @@ StatusOr<std::vector<std::string>> list_segment_files(Disk& disk) {
 
 StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, const NewestSegment& newest_segment,
                            uint64_t span_bytes, uint64_t max_cache_bytes) {
-  return LogScanner(disk, anchor, newest_segment, span_bytes, max_cache_bytes).scan_directory();
+  LogScanner scanner(disk, anchor, newest_segment, span_bytes, max_cache_bytes);
+  MINITX_RETURN_IF_ERROR(scanner.scan_directory());
+  return scanner.take_scan();
+}
+
+StatusOr<LogScan> scan_log_prefix(Disk& disk, const LogAnchor& anchor,
+                                  const NewestSegment& newest_segment, uint64_t span_bytes,
+                                  Status& damage) {
+  LogScanner scanner(disk, anchor, newest_segment, span_bytes, /*max_cache_bytes=*/0);
+  damage = scanner.scan_directory();
+  if (damage.code() != StatusCode::kCorruption) MINITX_RETURN_IF_ERROR(damage);
+  return scanner.take_scan();
 }
 
 Status visit_batch_range(ByteView batches, Lsn after_lsn, Lsn last_lsn,

@@ -70,6 +70,11 @@ StatusOr<std::vector<std::string>> list_segment_files(Disk& disk);
 StatusOr<LogScan> scan_log(Disk& disk, const LogAnchor& anchor, const NewestSegment& newest_segment,
                            uint64_t span_bytes, uint64_t max_cache_bytes = 0);
 
+// Like scan_log, but returns the log before the first damage, and sets `damage` to that error.
+StatusOr<LogScan> scan_log_prefix(Disk& disk, const LogAnchor& anchor,
+                                  const NewestSegment& newest_segment, uint64_t span_bytes,
+                                  Status& damage);
+
 // Verifies `contents`, read from `span` of `file_name`, and passes `visitor` the batches with
 // exactly the span's records after `after_lsn`.
 Status visit_span_batches(const Disk& disk, const std::string& file_name, uint64_t log_id,

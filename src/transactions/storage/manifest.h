@@ -8,6 +8,9 @@ namespace minitx {
 
 inline constexpr const char* kManifestName = "manifest";
 inline constexpr uint64_t kMaxChunkBytes = uint64_t{2} << 20;
+// A chunk is dense if the pages that have been written have at least this size. A huge page then
+// adds at most 1/15 to its resident memory.
+inline constexpr uint64_t kMinDenseChunkBytes = kMaxChunkBytes / 16 * 15;
 
 struct ChunkRecord {
   uint32_t chunk_index = 0;

@@ -4,18 +4,15 @@
 #include <mutex>
 
 #include "base/errors.h"
-#include "storage/checksum.h"
+#include "storage/run_writer.h"
 
 namespace minitx {
 namespace {
 
-constexpr uint64_t kLineBytes = 64;
 constexpr uint64_t kPageLineCount = 64;
 constexpr uint64_t kPageBytes = kLineBytes * kPageLineCount;
 // The processor prefetches the rest of a longer range by itself.
 constexpr uint64_t kMaxPrefetchBytes = 4 * kLineBytes;
-// A huge page then adds at most 1/15 to the resident memory of its chunk.
-constexpr uint64_t kMinHugePageResidentBytes = kHugePageBytes / 16 * 15;
 // Huge pages are made resident ahead of consecutive writes of at least kMinSequentialWriteBytes, by
 // at most 1/kPopulateAheadDivisor of their total length.
 constexpr uint64_t kMinSequentialWriteBytes = uint64_t{32} << 10;
@@ -56,28 +53,6 @@ void visit_line_runs(uint64_t lines, uint32_t page_offset, Visitor visitor) {
     visitor(static_cast<uint32_t>(page_offset + first_line * kLineBytes), line_count * kLineBytes);
   }
 }
-
-// Appends runs to a buffer, merging adjacent ones.
-class RunWriter {
- public:
-  explicit RunWriter(AlignedBuffer& output) : output_(output) {}
-
-  void add_run(uint32_t chunk_offset, ByteView data) {
-    if (run_.length == 0 || run_.chunk_offset + run_.length != chunk_offset) {
-      run_ = {chunk_offset, 0};
-      header_offset_ = output_.get_size();
-      output_.extend(sizeof(run_));
-    }
-    output_.append(data);
-    run_.length += data.size();
-    store_fixed(output_.get_data() + header_offset_, run_);
-  }
-
- private:
-  AlignedBuffer& output_;
-  RunHeader run_;
-  size_t header_offset_ = 0;
-};
 
 }  // namespace
 
@@ -369,7 +344,7 @@ ChunkUsage MemoryImage::measure_chunk(uint32_t chunk_index) {
     return usage;
   }
   usage.merged_bytes = merged_line_count * kLineBytes;
-  usage.is_dense = usage.resident_bytes >= kMinHugePageResidentBytes;
+  usage.is_dense = usage.resident_bytes >= kMinDenseChunkBytes;
   return usage;
 }
 

@@ -68,10 +68,11 @@ StatusOr<ReplicaMetadata> read_metadata(Disk& disk) {
   return read_stored_metadata(disk, stored, newest_segment);
 }
 
-StatusOr<NewestSegment> read_newest_segment(Disk& disk) {
+StatusOr<NewestSegment> read_newest_segment(Disk& disk, Lsn* persisted_lsn) {
   MirroredValue stored;
   NewestSegment newest_segment;
-  MINITX_RETURN_IF_ERROR(read_stored_metadata(disk, stored, newest_segment).status());
+  MINITX_RETURN_IF_ERROR(
+      read_stored_metadata(disk, stored, newest_segment, persisted_lsn).status());
   return newest_segment;
 }
 

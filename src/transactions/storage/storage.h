@@ -35,7 +35,8 @@ struct ReplicaMetadata {
 // Changes no file. Fails with kNotFound if the directory is empty, or kCorruption. The ids in the
 // result identify a foreign directory.
 StatusOr<ReplicaMetadata> read_metadata(Disk& disk);
-StatusOr<NewestSegment> read_newest_segment(Disk& disk);
+// Sets `persisted_lsn`, if given, to the persisted LSN that the metadata has for the result's log.
+StatusOr<NewestSegment> read_newest_segment(Disk& disk, Lsn* persisted_lsn = nullptr);
 
 class CheckpointImport;
 class CheckpointScrubber;

@@ -1,0 +1,19 @@
+// Presents a backup as the sources of a salvage: a stopped cluster with one replica per node.
+#pragma once
+
+#include "salvage/plan.h"
+
+namespace minitx {
+
+struct SalvageSources {
+  ClusterConfig config;
+  // The servers whose directories are on this machine.
+  std::vector<ClusterProcess> processes;
+  SalvageChoices choices;
+  std::optional<std::string> backup_time;
+};
+
+// Verifies the whole backup, and blocks meanwhile.
+StatusOr<SalvageSources> load_backup_sources(const std::string& backup_directory);
+
+}  // namespace minitx

@@ -1,0 +1,188 @@
+#include "salvage/local_directories.h"
+
+#include <filesystem>
+#include <mutex>
+
+#include "backup/free_space.h"
+#include "backup/parallel_jobs.h"
+#include "base/errors.h"
+#include "config/files.h"
+#include "runtime/linux_disk.h"
+#include "salvage/node_export.h"
+#include "salvage/report.h"
+#include "salvage/stored_copy.h"
+
+namespace minitx {
+namespace {
+
+// The summaries of a whole cluster list about this many closed attempts, which bounds the memory of
+// the plan step.
+constexpr size_t kClusterAttemptCount = size_t{1} << 20;
+
+const ClusterProcess* find_process(std::span<const ClusterProcess> processes,
+                                   const std::string& address) {
+  const auto process = std::ranges::find(processes, address, &ClusterProcess::address);
+  return process == processes.end() ? nullptr : &*process;
+}
+
+// Returns the result of `function` for the read-only Disk of `directory`.
+template <typename Function>
+std::invoke_result_t<Function, Disk&> read_directory(const std::string& directory,
+                                                     Function function) {
+  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, directory, OpenMode::kReadOnly));
+  return function(*disk);
+}
+
+// The report's name also marks a directory as the output of this cluster's salvage.
+std::string get_report_name(const SalvagePlan& plan) {
+  return fmt::format("salvage-{:016x}.json", plan.cluster_id);
+}
+
+Status check_output_directory(const SalvagePlan& plan, const std::string& directory) {
+  if (!std::filesystem::exists(directory)) return {};
+  // Another host may be writing the report under a temporary name.
+  const auto is_report = [&](const std::filesystem::directory_entry& entry) {
+    return entry.path().filename().native().starts_with(get_report_name(plan));
+  };
+  if (!std::filesystem::is_directory(directory) ||
+      !(std::filesystem::is_empty(directory) ||
+        std::ranges::any_of(std::filesystem::directory_iterator(directory), is_report))) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "output_directory={} is neither empty nor from a salvage of this cluster",
+                      directory);
+  }
+  const StatusOr<Catalog> catalog = load_catalog(directory);
+  if (!catalog.ok() || std::ranges::equal(catalog->nodes, make_catalog(plan).nodes, {},
+                                          &CatalogNode::last_lsn, &CatalogNode::last_lsn)) {
+    return {};
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "output_directory={} holds the backup of another plan; remove its backup.json "
+                    "to replace the nodes that differ",
+                    directory);
+}
+
+Status export_to_directory(const NodePlan& node, const ClusterProcess* source,
+                           const std::string& output_directory,
+                           const std::function<void(uint64_t)>& count_bytes) {
+  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  std::unique_ptr<Disk> source_disk;
+  if (source != nullptr) {
+    MINITX_ASSIGN_OR_RETURN(source_disk,
+                            open_disk(*loop, source->data_directory, OpenMode::kReadOnly));
+  }
+  MINITX_ASSIGN_OR_RETURN(const auto output,
+                          open_disk(*loop, get_node_directory(output_directory, node.node_id),
+                                    OpenMode::kCreateIfMissing));
+  return export_node(
+      node, source_disk.get(), *output, *loop,
+      [&](absl::FunctionRef<bool()> is_done) { loop->run_until(is_done); }, count_bytes);
+}
+
+}  // namespace
+
+StatusOr<std::vector<SourceSummary>> summarize_directories(
+    const ClusterConfig& config, std::span<const ClusterProcess> processes,
+    bool verifies_checkpoints, const std::function<void()>& on_summarized) {
+  const SummaryOptions options{kClusterAttemptCount / list_processes(config).size(),
+                               verifies_checkpoints};
+  std::vector<SourceSummary> summaries(processes.size());
+  std::mutex mutex;
+  MINITX_RETURN_IF_ERROR(run_parallel_jobs(processes.size(), [&](size_t index) -> Status {
+    const ClusterProcess& process = processes[index];
+    StatusOr<SourceSummary> summary = read_directory(process.data_directory, [&](Disk& disk) {
+      return summarize_source(process, disk, options);
+    });
+    if (summary.status().code() == StatusCode::kNotFound) {
+      summary = summarize_missing_source(process, summary.status().message());
+    }
+    MINITX_ASSIGN_OR_RETURN(summaries[index], std::move(summary));
+    const std::scoped_lock lock(mutex);
+    on_summarized();
+    return {};
+  }));
+  return summaries;
+}
+
+std::vector<const NodePlan*> list_local_nodes(const SalvagePlan& plan,
+                                              std::span<const ClusterProcess> processes) {
+  std::vector<const NodePlan*> nodes;
+  for (const NodePlan& node : plan.nodes) {
+    if (node.source_address.empty() || find_process(processes, node.source_address) != nullptr) {
+      nodes.push_back(&node);
+    }
+  }
+  return nodes;
+}
+
+Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProcess> processes,
+                          const std::string& output_directory,
+                          const std::function<void()>& on_exported,
+                          const std::function<void(uint64_t)>& count_bytes) {
+  MINITX_RETURN_IF_ERROR(check_outside_sources(output_directory, processes));
+  MINITX_RETURN_IF_ERROR(check_output_directory(plan, output_directory));
+  std::vector<const NodePlan*> nodes;
+  std::vector<SpaceDemand> demands;
+  for (const NodePlan* node : list_local_nodes(plan, processes)) {
+    const std::string directory = get_node_directory(output_directory, node->node_id);
+    const auto is_exported = read_directory(
+        directory, [&](Disk& disk) { return StatusOr<bool>(is_node_exported(*node, disk)); });
+    if (is_exported.ok() && *is_exported) {
+      on_exported();
+    } else {
+      nodes.push_back(node);
+      demands.push_back({directory, node->export_bytes});
+    }
+  }
+  MINITX_RETURN_IF_ERROR(check_free_space(demands));
+  MINITX_RETURN_IF_ERROR(create_directory(output_directory));
+  MINITX_RETURN_IF_ERROR(
+      replace_file(output_directory + "/" + get_report_name(plan), format_json_report(plan)));
+  std::mutex mutex;
+  MINITX_RETURN_IF_ERROR(run_parallel_jobs(nodes.size(), [&](size_t index) -> Status {
+    const NodePlan& node = *nodes[index];
+    MINITX_RETURN_IF_ERROR(export_to_directory(node, find_process(processes, node.source_address),
+                                               output_directory, [&](uint64_t byte_count) {
+                                                 const std::scoped_lock lock(mutex);
+                                                 count_bytes(byte_count);
+                                               }));
+    const std::scoped_lock lock(mutex);
+    on_exported();
+    return {};
+  }));
+  return save_catalog(make_catalog(plan), output_directory);
+}
+
+Status check_sources_unchanged(const SalvagePlan& plan, std::span<const ClusterProcess> processes) {
+  return run_parallel_jobs(plan.sources.size(), [&](size_t index) -> Status {
+    const SourceReport& source = plan.sources[index];
+    const ClusterProcess* process = find_process(processes, source.address);
+    if (process == nullptr || process->is_manager()) return {};
+    const Status status = read_directory(process->data_directory, [&](Disk& disk) -> Status {
+      MINITX_ASSIGN_OR_RETURN(const StoredCopy copy,
+                              StoredCopy::open(disk, plan.cluster_id, *process->node_id));
+      return copy.check_fingerprint(source.fingerprint);
+    });
+    // A directory without a copy holds no update that the backup lacks.
+    return is_missing_copy(status) ? Status() : status;
+  });
+}
+
+Status check_outside_sources(const std::string& path, std::span<const ClusterProcess> processes) {
+  const auto resolve_path = [](const std::string& name) {
+    std::error_code error;
+    const auto resolved = std::filesystem::weakly_canonical(make_absolute_path(name), error);
+    return error ? name : (resolved / "").native();
+  };
+  const std::string output = resolve_path(path);
+  for (const ClusterProcess& process : processes) {
+    const std::string source = resolve_path(process.data_directory);
+    if (!output.starts_with(source) && !source.starts_with(output)) continue;
+    return make_error(StatusCode::kInvalidArgument, "the output {} overlaps the source {}", path,
+                      process.data_directory);
+  }
+  return {};
+}
+
+}  // namespace minitx

@@ -1,0 +1,33 @@
+// Runs the steps of a salvage on the directories of this machine, several at a time. Every function
+// blocks, and runs its callbacks one at a time.
+#pragma once
+
+#include <functional>
+
+#include "salvage/plan.h"
+
+namespace minitx {
+
+// A missing directory is no error.
+StatusOr<std::vector<SourceSummary>> summarize_directories(
+    const ClusterConfig& config, std::span<const ClusterProcess> processes,
+    bool verifies_checkpoints, const std::function<void()>& on_summarized);
+
+// Returns the nodes whose source is one of `processes`, and the nodes without a source.
+std::vector<const NodePlan*> list_local_nodes(const SalvagePlan& plan,
+                                              std::span<const ClusterProcess> processes);
+
+// Writes the JSON report, the local nodes and then the catalog. `output_directory` is new, empty or
+// from an export of the same cluster, whose finished nodes are kept. Fails before the first node if
+// the free space does not suffice.
+Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProcess> processes,
+                          const std::string& output_directory,
+                          const std::function<void()>& on_exported,
+                          const std::function<void(uint64_t)>& count_bytes);
+
+// Fails if the log of one of `processes` is not the log that the plan has seen.
+Status check_sources_unchanged(const SalvagePlan& plan, std::span<const ClusterProcess> processes);
+// Fails if `path` is in the data directory of one of `processes`, or contains that directory.
+Status check_outside_sources(const std::string& path, std::span<const ClusterProcess> processes);
+
+}  // namespace minitx

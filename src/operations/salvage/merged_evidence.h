@@ -1,0 +1,42 @@
+// The union of what all sources of a salvage have stored.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <span>
+
+#include "salvage/summary.h"
+
+namespace minitx {
+
+struct NodeEvidence {
+  NodeConfig config;
+  // The summaries of the node's replicas, by address. They may include replaced replicas.
+  std::vector<const SourceSummary*> sources;
+  // Some source has seen each of these records as persisted, and no loss acceptance covers them.
+  std::set<Lsn> persisted_lsns;
+  // See CopyRecord::watermark_lsns.
+  std::array<Lsn, kMaxReplicaCount> watermark_lsns{};
+  // Half of the managers have stored the last persisted LSN of the node's latest primary.
+  bool is_persisted_lsn_final = false;
+
+  // Returns whether a source has seen the record at `lsn` as persisted.
+  bool is_persisted(Lsn lsn) const {
+    const auto found = persisted_lsns.lower_bound(lsn);
+    return found != persisted_lsns.end() && get_lsn_ballot(*found) == get_lsn_ballot(lsn);
+  }
+};
+
+struct MergedEvidence {
+  std::map<std::string, const SourceSummary*> sources_by_address;
+  std::vector<std::string> manager_addresses;
+  FailureLog failure_log;
+  std::vector<NodeEvidence> nodes;
+};
+
+// The result points into `summaries`.
+StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
+                                        std::span<const SourceSummary> summaries);
+
+}  // namespace minitx

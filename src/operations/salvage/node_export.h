@@ -1,0 +1,23 @@
+// The third step of a salvage: writes one node of a backup, which has the node's bytes and no
+// other state.
+#pragma once
+
+#include "backup/blocking_writer.h"
+#include "backup/catalog.h"
+#include "salvage/plan.h"
+
+namespace minitx {
+
+Catalog make_catalog(const SalvagePlan& plan);
+
+// Returns whether `output` holds the finished export of `plan`.
+bool is_node_exported(const NodePlan& plan, Disk& output);
+
+// Replaces the files of `output`. See SalvagedImage::load for `source`. `wait_until` runs
+// `scheduler`, on which both disks complete. `count_bytes` gets the size of each write.
+Status export_node(
+    const NodePlan& plan, Disk* source, Disk& output, Scheduler& scheduler,
+    const WaitFunction& wait_until,
+    const std::function<void(uint64_t)>& count_bytes = [](uint64_t) {});
+
+}  // namespace minitx

@@ -1,0 +1,59 @@
+// The bytes that a plan gives one node. The checkpoint stays on the source's disk, and only the
+// later writes are in memory. Every function blocks.
+#pragma once
+
+#include "salvage/plan.h"
+#include "salvage/stored_copy.h"
+#include "storage/deferred_writes.h"
+
+namespace minitx {
+
+class SalvagedImage final : private Image {
+ public:
+  // `source` is the directory of plan.source_address, or null if there is none. It must outlive the
+  // image. Fails with kFailedPrecondition if its log has changed since the summary.
+  static StatusOr<std::unique_ptr<SalvagedImage>> load(const NodePlan& plan, Disk* source);
+
+  uint64_t get_size() const override { return size_bytes_; }
+  uint64_t get_chunk_bytes() const { return chunk_bytes_; }
+  // Returns false only if every byte of the chunk is zero.
+  bool has_data(uint32_t chunk_index) const;
+  // These let the caller read ahead for read_chunk. The file may be null.
+  std::span<const Extent> find_extents(uint32_t chunk_index) const;
+  File* get_extent_file() const { return copy_ ? copy_->get_extent_file() : nullptr; }
+
+  // Both fail with kCorruption at damage that the plan does not list.
+  // See StoredCopy::apply_extents for `contents`. The result is valid until the next call.
+  StatusOr<ByteView> read_chunk(uint32_t chunk_index, ByteView contents = {});
+  StatusOr<Bytes> read_range(uint64_t offset, uint64_t length);
+
+ private:
+  explicit SalvagedImage(const NodePlan& plan)
+      : size_bytes_(plan.size_bytes), damaged_ranges_(plan.damaged_ranges) {}
+
+  void grow(uint64_t size) override { size_bytes_ = std::max(size_bytes_, size); }
+  bool load_range(uint64_t, uint64_t) override { return true; }
+  ByteView read(uint64_t offset, uint64_t length) override {
+    return {modify(offset, length), length};
+  }
+  char* modify(uint64_t offset, uint64_t length) override;
+  void write(uint64_t offset, ByteView data) override;
+
+  Status apply_plan(const NodePlan& plan);
+  void store_modified_range();
+
+  uint64_t size_bytes_;
+  uint64_t chunk_bytes_ = kMaxChunkBytes;
+  const std::vector<NodeRange> damaged_ranges_;
+  std::optional<StoredCopy> copy_;
+  DeferredWrites writes_;
+  // The latest result of read_chunk, which write keeps current.
+  std::optional<uint32_t> cached_chunk_index_;
+  Bytes cached_chunk_;
+  // The latest result of modify, which is not in `writes_` yet.
+  uint64_t modified_offset_ = 0;
+  Bytes modified_range_;
+  Status modify_error_;
+};
+
+}  // namespace minitx

@@ -1,0 +1,239 @@
+#include "salvage/source_choice.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "manager/election.h"
+#include "protocol/data_loss.h"
+#include "storage/log_index.h"
+
+namespace minitx {
+namespace {
+
+// The checkpoint of such a copy has parts of updates that its log lacks.
+bool has_fuzzy_image(const SurvivingLog& log) {
+  return log.get_last_lsn() < log.source->copy.consistent_lsn;
+}
+
+bool has_valid_image(const SurvivingLog& log) {
+  return log.source->copy.damaged_ranges.empty() && !has_fuzzy_image(log);
+}
+
+bool have_diverged_terms(const SurvivingLog& left, const SurvivingLog& right) {
+  return have_diverged(left.source->copy.terms, right.source->copy.terms);
+}
+
+bool has_all_data_of(const SurvivingLog& log, const SurvivingLog& other) {
+  return !have_diverged_terms(log, other) && std::ranges::all_of(other.ballot_ends, [&](Lsn lsn) {
+    return get_lsn_index(lsn) == 0 || log.has_record(lsn);
+  });
+}
+
+std::string describe_log(const SurvivingLog& log) {
+  return fmt::format("{} (last_lsn={:#x}{})", log.source->address, log.get_last_lsn(),
+                     has_valid_image(log) ? "" : ", damaged checkpoint");
+}
+
+class SourceChooser {
+ public:
+  SourceChooser(NodeId node_id, const MergedEvidence& evidence, const SalvageChoices& choices)
+      : node_id_(node_id),
+        node_(evidence.nodes[node_id]),
+        failure_log_(evidence.failure_log),
+        choices_(choices) {
+    for (const SourceSummary* source : node_.sources) {
+      if (source->copy.get_last_lsn() != 0) logs_.push_back(remove_lost_records(*source));
+    }
+  }
+
+  StatusOr<SourceChoice> make_choice() const {
+    if (logs_.empty()) return choose_zeros();
+    if (choices_.zeroed_node_ids.contains(node_id_)) {
+      return make_error(StatusCode::kInvalidArgument, "--zero-node {}: the node has the copy {}",
+                        node_id_, describe_log(logs_.front()));
+    }
+    const auto is_chosen = [&](const SurvivingLog& log) {
+      return choices_.chosen_addresses.contains(log.source->address);
+    };
+    if (std::ranges::count_if(logs_, is_chosen) > 1) {
+      return make_error(StatusCode::kInvalidArgument, "--use names several replicas of node {}",
+                        node_id_);
+    }
+    if (const auto chosen = std::ranges::find_if(logs_, is_chosen); chosen != logs_.end()) {
+      return SourceChoice{*chosen, list_problems(*chosen)};
+    }
+    const SurvivingLog& best = find_best_log();
+    SourceChoice choice{best, list_problems(best)};
+    for (const SurvivingLog& other : logs_) {
+      const bool has_more_records = other.get_last_lsn() > best.get_last_lsn() &&
+                                    !has_all_data_of(best, other) && !choice.problems.empty();
+      if (!has_more_records && !has_other_history(other, best)) continue;
+      return make_error(
+          StatusCode::kFailedPrecondition,
+          "node {} has diverged or damaged copies, and none holds all that the others "
+          "hold; choose one with --use ADDRESS: {}",
+          node_id_, describe_logs());
+    }
+    return choice;
+  }
+
+ private:
+  // A failure entry does not count if it has lost a persisted record, since it then came from an
+  // old disk.
+  SurvivingLog remove_lost_records(const SourceSummary& source) const {
+    SurvivingLog log{&source, source.copy.ballot_ends};
+    const auto last_data = std::find_if(log.ballot_ends.rbegin(), log.ballot_ends.rend(),
+                                        [](Lsn lsn) { return get_lsn_index(lsn) != 0; });
+    if (last_data == log.ballot_ends.rend()) return log;
+    const Lsn end_lsn = *last_data;
+    const Ballot ballot = get_lsn_ballot(end_lsn);
+    Lsn surviving_lsn = end_lsn;
+    for (const FailureEntry& entry : failure_log_.get_entries_after(0)) {
+      if (entry.node_id != node_id_ || entry.ballot <= ballot) continue;
+      const Lsn lsn = std::max(entry.end_lsn, make_lsn(ballot, 0));
+      if (failure_log_.requires_undo(node_id_, lsn + 1) && !node_.is_persisted(lsn + 1)) {
+        surviving_lsn = std::min(surviving_lsn, lsn);
+      }
+    }
+    if (surviving_lsn < end_lsn) truncate_ballot_ends(log.ballot_ends, surviving_lsn);
+    return log;
+  }
+
+  StatusOr<SourceChoice> choose_zeros() const {
+    const auto is_formatted = [](const SourceSummary* source) {
+      return source->copy.fingerprint != 0;
+    };
+    const size_t formatted_count = std::ranges::count_if(node_.sources, is_formatted);
+    // Such a node has never served.
+    if (node_.persisted_lsns.empty() && formatted_count == node_.config.replicas.size()) {
+      return SourceChoice{};
+    }
+    if (choices_.zeroed_node_ids.contains(node_id_)) {
+      return SourceChoice{.problems = {"no copy survives, so every byte is zero"}};
+    }
+    std::string reasons;
+    for (const SourceSummary* source : node_.sources) reasons += "\n  " + source->problem;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "node {0} has no copy; return one of its disks, or pass --zero-node {0}{1}",
+                      node_id_, reasons);
+  }
+
+  // Returns whether `log` has a persisted data record that `other` lacks, or diverged terms.
+  bool has_other_history(const SurvivingLog& log, const SurvivingLog& other) const {
+    return have_diverged_terms(log, other) ||
+           std::ranges::any_of(node_.persisted_lsns, [&](Lsn persisted_lsn) {
+             const Lsn lsn = log.find_record_up_to(persisted_lsn);
+             return get_lsn_index(lsn) != 0 && !other.has_record(lsn);
+           });
+  }
+
+  size_t find_replica_index(const SurvivingLog& log) const {
+    const std::vector<ReplicaConfig>& replicas = node_.config.replicas;
+    return std::ranges::find(replicas, log.source->address, &ReplicaConfig::address) -
+           replicas.begin();
+  }
+
+  // Ties go to the node's first replica, which spreads the exports over the hosts.
+  const SurvivingLog& find_best_log() const {
+    const SurvivingLog* best = &*std::ranges::max_element(logs_, {}, [&](const SurvivingLog& log) {
+      return std::tuple(has_valid_image(log), log.get_last_lsn(), log.source->problem.empty(),
+                        kMaxReplicaCount - find_replica_index(log));
+    });
+    // An election among old disks can have started a higher ballot that has no data.
+    for (const SurvivingLog& log : logs_) {
+      if (has_valid_image(log) && has_other_history(log, *best) && has_all_data_of(log, *best)) {
+        best = &log;
+      }
+    }
+    return *best;
+  }
+
+  // Applies the rule of a restart after `minitx resume` has named every replica.
+  bool has_quorum(const SurvivingLog& chosen) const {
+    const FailureEntry* entry = failure_log_.find_latest_entry(node_id_);
+    RecoveryEvidence evidence{.node_id = node_id_,
+                              .entry_ballot = entry == nullptr ? 0 : entry->ballot,
+                              .has_issued_latest_ballots = node_.is_persisted_lsn_final,
+                              .is_persisted_lsn_final = node_.is_persisted_lsn_final};
+    std::vector<Report> reports(node_.config.replicas.size());
+    for (size_t index = 0; index < reports.size(); ++index) {
+      const std::string& address = node_.config.replicas[index].address;
+      evidence.replicas.push_back({address, &reports[index], node_.watermark_lsns[index]});
+      evidence.destroyed_addresses.insert(address);
+    }
+    for (const SurvivingLog& log : logs_) {
+      const size_t index = find_replica_index(log);
+      const bool is_covered =
+          log.get_last_lsn() <= chosen.get_last_lsn() || has_all_data_of(chosen, log);
+      if (index == reports.size() || !log.source->problem.empty() || !is_covered) continue;
+      reports[index].status = {.role = ReplicaRole::kRecovering,
+                               .is_fenced = true,
+                               .is_intact = true,
+                               .last_lsn = log.source->copy.get_last_lsn()};
+    }
+    return find_quorum(evidence, classify_copies(evidence)) != QuorumKind::kNone;
+  }
+
+  std::vector<std::string> list_problems(const SurvivingLog& chosen) const {
+    std::vector<std::string> problems;
+    const auto missing_lsn =
+        std::find_if(node_.persisted_lsns.rbegin(), node_.persisted_lsns.rend(),
+                     [&](Lsn lsn) { return !chosen.has_record(lsn); });
+    if (missing_lsn != node_.persisted_lsns.rend()) {
+      problems.push_back(
+          fmt::format("the log lacks persisted records: last_lsn={:#x} persisted_lsn={:#x}",
+                      chosen.get_last_lsn(), *missing_lsn));
+    }
+    if (!has_quorum(chosen)) {
+      problems.push_back(fmt::format(
+          "too few copies are intact to show that the log is complete: replica_count={}",
+          node_.config.replicas.size()));
+    }
+    if (has_unaccepted_reuse(failure_log_, node_id_)) {
+      problems.push_back(fmt::format("the node has served two histories: reused_ballot={}",
+                                     failure_log_.get_reused_ballot(node_id_)));
+    }
+    for (const SurvivingLog& other : logs_) {
+      const bool is_better = has_valid_image(other) && !has_all_data_of(chosen, other) &&
+                             other.get_last_lsn() > chosen.get_last_lsn();
+      if (!is_better && !has_other_history(other, chosen)) continue;
+      problems.push_back("records are omitted that are in the copy " + describe_log(other));
+    }
+    if (has_fuzzy_image(chosen)) {
+      problems.push_back(fmt::format(
+          "the checkpoint may hold parts of later updates: last_lsn={:#x} consistent_lsn={:#x}",
+          chosen.get_last_lsn(), chosen.source->copy.consistent_lsn));
+    }
+    if (!chosen.source->copy.damaged_ranges.empty()) {
+      problems.emplace_back("the checkpoint is damaged, so some ranges hold zeros or old bytes");
+    }
+    return problems;
+  }
+
+  std::string describe_logs() const {
+    std::string text;
+    for (const SurvivingLog& log : logs_) text += (text.empty() ? "" : ", ") + describe_log(log);
+    return text;
+  }
+
+  const NodeId node_id_;
+  const NodeEvidence& node_;
+  const FailureLog& failure_log_;
+  const SalvageChoices& choices_;
+  std::vector<SurvivingLog> logs_;
+};
+
+}  // namespace
+
+Lsn SurvivingLog::find_record_up_to(Lsn lsn) const {
+  const auto end = std::ranges::lower_bound(ballot_ends, make_lsn(get_lsn_ballot(lsn), 0));
+  if (end == ballot_ends.end() || get_lsn_ballot(*end) != get_lsn_ballot(lsn)) return 0;
+  return std::min(*end, lsn);
+}
+
+StatusOr<SourceChoice> choose_source(NodeId node_id, const MergedEvidence& evidence,
+                                     const SalvageChoices& choices) {
+  return SourceChooser(node_id, evidence, choices).make_choice();
+}
+
+}  // namespace minitx

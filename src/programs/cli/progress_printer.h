@@ -1,0 +1,31 @@
+// The progress lines of a long command.
+#pragma once
+
+#include <absl/time/clock.h>
+
+#include "cli/cluster_options.h"
+
+namespace minitx::cli {
+
+// Prints "<verb> N of M <noun>s" to stderr, at most once a second.
+class ProgressPrinter {
+ public:
+  ProgressPrinter(const char* verb, size_t total_count, const char* noun)
+      : verb_(verb), total_(format_count(total_count, noun)) {}
+
+  void count_item();
+  // The lines then also have the sum of these sizes, and its rate.
+  void count_bytes(uint64_t byte_count);
+
+ private:
+  void print_if_due();
+
+  const char* verb_;
+  std::string total_;
+  size_t item_count_ = 0;
+  uint64_t byte_count_ = 0;
+  const absl::Time start_time_ = absl::Now();
+  absl::Time print_time_ = start_time_;
+};
+
+}  // namespace minitx::cli
