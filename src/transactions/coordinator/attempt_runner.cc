@@ -352,7 +352,9 @@ void AttemptRunner::handle_vote(Transaction& transaction, size_t participant_ind
   transaction.share_states[participant_index].has_read_data = true;
   transaction.read_data[participant_index].swap(reply.data);
   if (transaction.stage == Stage::kVoting || reply.verdict != Verdict::kYes) {
-    transaction.tally.add_reply(participant_index, reply, durability_);
+    transaction.tally.add_reply(participant_index, reply, durability_, [this](NodeId node_id) {
+      return links_.get_link(node_id).get_proven_watermark();
+    });
   }
   if (transaction.abort_count > 0) run_deferred_prepares(transaction, participant_index);
   conclude_if_decided(transaction);
@@ -382,7 +384,7 @@ void AttemptRunner::run_deferred_prepares(Transaction& transaction, size_t sende
 }
 
 void AttemptRunner::conclude_if_decided(Transaction& transaction) {
-  const Decision& decision = transaction.tally.get_decision();
+  Decision& decision = transaction.tally.get_decision();
   if (durability_.is_lost(decision.vector)) return check_for_loss(transaction);
 
   bool has_result = transaction.tally.is_complete();
@@ -563,7 +565,11 @@ void AttemptRunner::handle_participant_outcome(Transaction& transaction, size_t 
     const bool awaits_undo = std::ranges::any_of(reply.vector, [this](const Point& point) {
       return durability_.get_failure_log().requires_undo(point.node_id, point.lsn);
     });
-    if (awaits_undo || !transaction.tally.add_reply(participant_index, reply, durability_)) return;
+    if (awaits_undo ||
+        !transaction.tally.add_reply(participant_index, reply, durability_, [this](NodeId node_id) {
+          return links_.get_link(node_id).get_proven_watermark();
+        }))
+      return;
     transaction.share_states[participant_index].has_read_data = true;
     transaction.read_data[participant_index].swap(reply.data);
   } else if (reply.verdict != Verdict::kAborted && reply.verdict != Verdict::kUnknown) {
@@ -585,7 +591,7 @@ void AttemptRunner::handle_participant_outcome(Transaction& transaction, size_t 
   }
 }
 
-void AttemptRunner::close_attempt(Transaction& transaction, const Decision* decision,
+void AttemptRunner::close_attempt(Transaction& transaction, Decision* decision,
                                   size_t skipped_index) {
   attempts_.erase(transaction.sequence);
   participant_outcomes_.erase(transaction.sequence);
@@ -609,7 +615,7 @@ void AttemptRunner::close_attempt(Transaction& transaction, const Decision* deci
     }
     NodeLink& link = links_.get_link(share.node_id);
     if (index == skipped_index) continue;
-    if (is_announced && link.is_ready()) link.send(*decision);
+    if (is_announced && link.is_ready()) link.send_with_watermarks(*decision);
     if (!transaction.plan.is_update()) continue;
     if (is_resolving && is_announced && !decision->is_commit &&
         transaction.participants.size() > 1 &&
@@ -625,7 +631,7 @@ void AttemptRunner::close_attempt(Transaction& transaction, const Decision* deci
 }
 
 void AttemptRunner::abort_attempt(Transaction& transaction, size_t skipped_index) {
-  const Decision decision{.attempt_id = {client_id_, transaction.sequence}};
+  Decision decision{.attempt_id = {client_id_, transaction.sequence}};
   close_attempt(transaction, &decision, skipped_index);
 }
 

@@ -98,7 +98,7 @@ class AttemptRunner final : private BallotChecker::Observer {
 
   // Sends `decision`, if any, to the participants other than `skipped_index`, and forgets the
   // attempt.
-  void close_attempt(Transaction& transaction, const Decision* decision,
+  void close_attempt(Transaction& transaction, Decision* decision,
                      size_t skipped_index = kNoParticipant);
   void abort_attempt(Transaction& transaction, size_t skipped_index = kNoParticipant);
   void retry_transaction(Transaction& transaction, Status reason, Duration backoff = {});

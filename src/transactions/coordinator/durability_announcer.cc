@@ -1,5 +1,7 @@
 #include "coordinator/durability_announcer.h"
 
+#include <algorithm>
+
 namespace minitx {
 
 void DurabilityAnnouncer::add_commit(const Decision& decision) {
@@ -22,15 +24,21 @@ void DurabilityAnnouncer::handle_failure_entries() {
 }
 
 void DurabilityAnnouncer::await_next_point(uint64_t sequence) {
-  Commit& commit = commits_.at(sequence);
-  durability_.prune_vector(commit.vector);
-  if (commit.vector.empty()) {
+  const Commit& commit = commits_.at(sequence);
+  const auto* unpersisted_point = std::ranges::find_if_not(
+      commit.vector, [this](const Point& point) { return durability_.is_persisted(point); });
+  if (unpersisted_point == commit.vector.end()) {
+    DurableNotice notice;
+    notice.watermarks.reserve(commit.vector.size());
+    for (const Point& point : commit.vector) {
+      merge_watermark(links_.get_link(point.node_id).get_proven_watermark(), notice.watermarks);
+    }
     for (const NodeId node_id : commit.node_ids) {
       NodeLink& link = links_.get_link(node_id);
-      if (link.is_ready()) link.send(DurableNotice{sequence});
+      if (link.is_ready()) link.send_with_watermarks(notice);
     }
   } else if (!durability_.is_lost(commit.vector)) {
-    return waiters_.add_waiter(commit.vector.front(), sequence);
+    return waiters_.add_waiter(*unpersisted_point, sequence);
   }
   commits_.erase(sequence);
 }

@@ -59,7 +59,7 @@ class NodeState {
   // Returns the highest record of `node_id` known to be persisted that does not start a ballot.
   Lsn get_known_persisted_lsn(NodeId node_id) const;
   // Returns the highest vote of `node_id` in a kept commit that is durable, or 0. That vote is
-  // persisted too, but the proof may be only the coordinating client's Decision.
+  // persisted too, although releases up to 0.4.0 logged no watermark for it.
   Lsn find_durable_vote_lsn(NodeId node_id) const;
   const absl::flat_hash_map<AttemptId, OpenVote>& get_open_votes() const { return open_votes_; }
   // In the order of their attempt ids.

@@ -290,7 +290,8 @@ void Participant::refuse_postponed_connections() {
 bool Participant::dispatch_message(InboundConnection& connection, ByteView message) {
   switch (get_message_type(message)) {
     case Decision::kType:
-      return receive_message(connection, message, decision_, [&](const Decision& decision) {
+      return receive_message(connection, message, decision_, [&](Decision& decision) {
+        apply_watermarks(decision.watermarks);
         const bool is_well_formed = resolver_.handle_decision(connection, decision);
         collector_.schedule_progress_requests();
         return is_well_formed;
@@ -338,7 +339,8 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
     case DurableNotice::kType:
       return receive_message(connection, message, DurableNotice{},
                              [&](const DurableNotice& notice) {
-                               writer_.retire_commit({client_id, notice.sequence});
+                               apply_watermarks(notice.watermarks);
+                               writer_.log_watermarks();
                              });
     case Confirmation::kType:
       return receive_message(connection, message, Confirmation{}, [&](const Confirmation& body) {
@@ -385,7 +387,18 @@ void Participant::handle_persisted_lsn(NodeId node_id, Lsn lsn) {
   if (writer_.record_persisted_lsn(node_id, lsn)) executor_.handle_persisted_lsn(node_id);
 }
 
+void Participant::apply_watermarks(const ProvenWatermarks& watermarks) {
+  for (const ProvenWatermark& watermark : watermarks) {
+    if (watermark.node_id != context_.node_id &&
+        !context_.get_durability().is_persisted({watermark.node_id, watermark.persisted_lsn}) &&
+        context_.prover.verify_watermark(watermark, context_.state.get_failure_log())) {
+      handle_persisted_lsn(watermark.node_id, watermark.persisted_lsn);
+    }
+  }
+}
+
 void Participant::handle_reply(NodeId node_id, Reply& reply) {
+  apply_watermarks(reply.watermarks);
   resolver_.handle_reply(node_id, reply);
   collector_.schedule_progress_requests();
 }

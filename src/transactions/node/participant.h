@@ -60,6 +60,8 @@ class Participant final : private InboundObserver, private LinkObserver {
   bool load_recovered_ranges();
   void start_serving();
   void roll_back_lost_work();
+  // Ignores the elements with an invalid proof.
+  void apply_watermarks(const ProvenWatermarks& watermarks);
   void send_welcome(InboundConnection& connection);
   void close_connections();
   bool must_postpone(InboundConnection& connection, const std::optional<FailureEntries>& entries);

@@ -58,6 +58,14 @@ const FailureEntry* FailureLog::find_latest_entry(NodeId node_id) const {
   return &entries_[entry_indexes_[node_id].back()];
 }
 
+const FailureEntry* FailureLog::find_entry(NodeId node_id, Ballot ballot) const {
+  if (node_id >= entry_indexes_.size()) return nullptr;
+  const std::vector<uint32_t>& indexes = entry_indexes_[node_id];
+  const auto found = std::find_if(indexes.rbegin(), indexes.rend(),
+                                  [&](uint32_t index) { return entries_[index].ballot == ballot; });
+  return found == indexes.rend() ? nullptr : &entries_[*found];
+}
+
 bool FailureLog::is_lost(NodeId node_id, Lsn lsn) const {
   return find_losing_ballot(node_id, lsn) != 0;
 }

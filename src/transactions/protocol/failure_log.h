@@ -97,6 +97,8 @@ class FailureLog {
   // Returns the entry of `node_id` with the highest ballot, or nullptr. Appending invalidates the
   // pointer.
   const FailureEntry* find_latest_entry(NodeId node_id) const;
+  // Likewise for the entry of `ballot`.
+  const FailureEntry* find_entry(NodeId node_id, Ballot ballot) const;
   // Returns the epoch that `entry`, an element of this log, has started.
   FailureEpoch get_entry_epoch(const FailureEntry& entry) const {
     return static_cast<FailureEpoch>(&entry - entries_.data()) + 1;

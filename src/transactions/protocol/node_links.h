@@ -54,12 +54,27 @@ class NodeLink final : private ConnectionHandler {
   Token get_token() const { return token_; }
   // The latest persisted LSN with a proof. It stays while the node has a data loss.
   const DataLossClaim& get_proven_lsn() const { return proven_lsn_; }
+  // The same LSN and proof, for a participant.
+  ProvenWatermark get_proven_watermark() const {
+    return {node_id_, proven_lsn_.persisted_lsn, proven_lsn_.persistence_proof};
+  }
   // A Query needs no token of this connection, so after a failover it directly follows the Hello.
   bool accepts_queries() const { return accepts_queries_; }
   // Precondition: is_ready(), or accepts_queries() for a Query.
   template <typename Message>
   void send(const Message& message) {
     channel_->send(message);
+  }
+  // Like send, but omits the receiver's own element of `message.watermarks`, and then restores it.
+  template <typename Message>
+  void send_with_watermarks(Message& message) {
+    ProvenWatermarks& watermarks = message.watermarks;
+    auto position = find_watermark_position(watermarks, node_id_);
+    if (position == watermarks.end() || position->node_id != node_id_) return send(message);
+    const ProvenWatermark own_watermark = *position;
+    position = watermarks.erase(position);
+    send(message);
+    watermarks.insert(position, own_watermark);
   }
 
   // After false, LinkObserver::handle_link_up follows. Precondition: is_ready().

@@ -1,24 +1,55 @@
-// Lets a client prove that a primary has reported a persisted LSN to it (S14).
+// Lets any process prove that a server has reported a persisted LSN to it (S14, S17).
 #pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
 
 #include "config/cluster_config.h"
 #include "protocol/failure_log.h"
 
+struct evp_mac_ctx_st;  // NOLINT(readability-identifier-naming): OpenSSL chooses the name.
+
 namespace minitx {
+
+// A watermark that a node accepts from any sender.
+struct ProvenWatermark {
+  NodeId node_id = 0;
+  Lsn persisted_lsn = 0;
+  uint64_t persistence_proof = 0;
+  MINITX_FIELDS(node_id, persisted_lsn, persistence_proof)
+};
+
+// At most one per node, by node id.
+using ProvenWatermarks = std::vector<ProvenWatermark>;
+
+// Returns the position of the watermark of `node_id`, or that at which it would be inserted.
+ProvenWatermarks::iterator find_watermark_position(ProvenWatermarks& watermarks, NodeId node_id);
+// Keeps the higher watermark of its node. Ignores one whose persisted_lsn is 0.
+void merge_watermark(const ProvenWatermark& watermark, ProvenWatermarks& target);
 
 class PersistenceProver {
  public:
-  explicit PersistenceProver(const ClusterConfig& config)
-      : key_(encode(config.cluster_id) + config.server_secret) {}
+  explicit PersistenceProver(const ClusterConfig& config);
 
-  // Returns a truncated HMAC. Repeating the last call costs nothing. `term_id` is that of the
-  // failure entry of the ballot of `persisted_lsn`.
+  // Returns a SipHash-2-4 tag. Repeating the last call for a node costs nothing. `term_id` is that
+  // of the failure entry of the ballot of `persisted_lsn`. Precondition: node_id < kMaxNodeCount.
   uint64_t compute_proof(NodeId node_id, Lsn persisted_lsn, uint64_t term_id);
 
+  // The result has persisted_lsn 0 if `failure_log` lacks the ballot of `persisted_lsn`.
+  ProvenWatermark prove_watermark(NodeId node_id, Lsn persisted_lsn, const FailureLog& failure_log);
+  bool verify_watermark(const ProvenWatermark& watermark, const FailureLog& failure_log);
+
  private:
-  Bytes key_;
-  std::optional<std::tuple<NodeId, Lsn, uint64_t>> last_arguments_;
-  uint64_t last_proof_ = 0;
+  struct CachedProof {
+    std::optional<std::pair<Lsn, uint64_t>> lsn_and_term_id;
+    uint64_t proof = 0;
+  };
+
+  std::array<unsigned char, 16> key_{};
+  std::unique_ptr<evp_mac_ctx_st, void (*)(evp_mac_ctx_st*)> mac_context_;
+  std::vector<CachedProof> cached_proofs_;  // By node id.
 };
 
 }  // namespace minitx

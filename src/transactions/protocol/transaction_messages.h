@@ -9,6 +9,7 @@
 #include "minitx/minitransaction.h"
 #include "protocol/durability_table.h"
 #include "protocol/handshake.h"
+#include "protocol/persistence_proof.h"
 
 namespace minitx {
 
@@ -202,10 +203,18 @@ struct Reply {
   FailureEpoch failure_epoch = 0;  // Of the sender, for kUnknown to a resolver.
   // 0 for a peer, and if the connection has had this persisted_lsn before.
   uint64_t persistence_proof = 0;
+  // For a vote or a commit of an update with several participants: they cover the points of other
+  // nodes that `vector` omits, but that the sender could still find in its log after a crash (S17).
+  ProvenWatermarks watermarks;
   MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, persistence_proof, vector, votes, data,
                         failed_positions, refusal_code, reservation_queues, latest_start_time,
-                        failure_epoch)
+                        failure_epoch, watermarks)
 };
+
+// Returns whether `reply` is a vote or a commit of an update with several participants.
+inline bool has_logged_votes(const Reply& reply) {
+  return !reply.votes.empty() && reply.votes.front().lsn != 0;
+}
 
 // Client or resolver to participant. Not answered.
 struct Decision {
@@ -214,7 +223,9 @@ struct Decision {
   bool is_commit = false;
   DependencyVector vector;
   std::vector<VoteSummary> votes;  // In participant order.
-  MINITX_COMPACT_FIELDS(attempt_id, is_commit, vector, votes)
+  // They cover the votes and the inherited points that `vector` omits as persisted (S17).
+  ProvenWatermarks watermarks;
+  MINITX_COMPACT_FIELDS(attempt_id, is_commit, vector, votes, watermarks)
 };
 
 enum class QueryMode : uint8_t { kPoll, kSeal, kRevoke };
@@ -301,12 +312,12 @@ struct RollbackReport {
 // With fewer participants, they watch each other's points at once, which is a round trip faster.
 inline constexpr size_t kMinAnnouncedParticipantCount = 4;
 
-// Client to the participants of a commit with at least kMinAnnouncedParticipantCount: all its
-// points are persisted. Like the vector of a Decision, this concerns only the client's own attempt.
+// Client to the participants of a commit with at least kMinAnnouncedParticipantCount: watermarks
+// that cover all its points.
 struct DurableNotice {
   static constexpr MessageType kType = 29;
-  uint64_t sequence = 0;
-  MINITX_COMPACT_FIELDS(sequence)
+  ProvenWatermarks watermarks;
+  MINITX_COMPACT_FIELDS(watermarks)
 };
 
 }  // namespace minitx

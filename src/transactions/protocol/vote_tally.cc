@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/safety_rules.h"
 #include "protocol/data_loss.h"
 
 namespace minitx {
@@ -25,6 +26,7 @@ void VoteTally::reset(AttemptId attempt_id, size_t participant_count) {
   decision_.attempt_id = attempt_id;
   decision_.is_commit = participant_count == 0;
   decision_.vector.clear();
+  decision_.watermarks.clear();
   decision_.votes.clear();
   decision_.votes.resize(participant_count);
   has_vote_.assign(participant_count, false);
@@ -32,7 +34,8 @@ void VoteTally::reset(AttemptId attempt_id, size_t participant_count) {
 }
 
 bool VoteTally::add_reply(size_t participant_index, const Reply& reply,
-                          const DurabilityTable& durability) {
+                          const DurabilityTable& durability,
+                          absl::FunctionRef<ProvenWatermark(NodeId)> get_watermark) {
   if (reply.verdict == Verdict::kCommitted) {
     if (reply.votes.size() == has_vote_.size()) {
       decision_.votes = reply.votes;
@@ -50,6 +53,23 @@ bool VoteTally::add_reply(size_t participant_index, const Reply& reply,
   }
   durability.merge_vector(reply.vector, decision_.vector);
   decision_.is_commit = missing_count_ == 0;
+  if (has_logged_votes(reply)) {
+    const auto add_watermark = [&](const Point& point) {
+      if (durability.is_persisted(point)) {
+        merge_watermark(get_watermark(point.node_id), decision_.watermarks);
+      }
+    };
+    if (is_rule_enabled(SafetyRule::kSharedPoints)) {
+      for (const ProvenWatermark& watermark : reply.watermarks) {
+        merge_watermark(watermark, decision_.watermarks);
+      }
+      std::ranges::for_each(reply.vector, add_watermark);
+      if (decision_.is_commit) std::ranges::for_each(decision_.vector, add_watermark);
+    }
+    if (decision_.is_commit) {
+      for (const VoteSummary& vote : decision_.votes) add_watermark({vote.node_id, vote.lsn});
+    }
+  }
   // The points of an early vote may have been persisted while another prepare waited for locks.
   if (decision_.is_commit) durability.prune_vector(decision_.vector);
   return true;

@@ -1,6 +1,8 @@
 // The commit rule, shared by the coordinator and the resolvers.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <vector>
 
@@ -22,8 +24,10 @@ class VoteTally {
   void reset(AttemptId attempt_id, size_t participant_count);
 
   // Precondition: the verdict is kCommitted, or the reply has a vote. Returns false, and ignores
-  // the reply, if it is malformed.
-  bool add_reply(size_t participant_index, const Reply& reply, const DurabilityTable& durability);
+  // the reply, if it is malformed. `get_watermark` returns the proof of a node's persisted LSN in
+  // `durability`.
+  bool add_reply(size_t participant_index, const Reply& reply, const DurabilityTable& durability,
+                 absl::FunctionRef<ProvenWatermark(NodeId)> get_watermark);
 
   bool has_vote(size_t participant_index) const { return has_vote_[participant_index]; }
   bool is_complete() const { return decision_.is_commit; }

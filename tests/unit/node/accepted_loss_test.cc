@@ -86,11 +86,14 @@ class AcceptanceScopeTest : public AcceptedLossTest,
 
 TEST_P(AcceptanceScopeTest, LostVoteDoesNotAbortWhatAnotherParticipantHasCommitted) {
   deliver_prepares();
-  // Without a vector, as if the vote of node 0 had been persisted on the disks that are then lost.
+  // The vote of node 0 counts as persisted on the disks that are then lost.
   Decision decision{.attempt_id = {1, attempt_.prepare.sequence}, .is_commit = true};
   for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
     decision.votes.push_back(client_.get_reply(attempt_, node_id).votes[0]);
   }
+  decision.watermarks.push_back(
+      PersistenceProver(ClusterConfig())
+          .prove_watermark(0, decision.votes[0].lsn, cluster_.get_state(0).get_failure_log()));
   client_.deliver_message(1, decision);
   for (const NodeId node_id : {2, 3}) cluster_.set_link_blocked(1, node_id, true);
   cluster_.force_recovery(0, GetParam());

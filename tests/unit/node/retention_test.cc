@@ -129,7 +129,8 @@ TEST_F(RetentionTest, FalseVoteLsnDoesNotDisplaceTheOutcomeOfAnotherClient) {
   const Lsn future_lsn = cluster_.get_log(1).get_last_lsn() + 3;
   commit_with_vote_lsn(future_lsn);
   for (const NodeId node_id : {0, 1}) other_client.deliver_prepare(attempt, node_id);
-  ASSERT_EQ(other_client.get_reply(attempt, 1).votes[0].lsn, future_lsn);
+  // Node 0 watches the unproven LSN, so node 1 has filled it with an empty record.
+  ASSERT_GT(other_client.get_reply(attempt, 1).votes[0].lsn, future_lsn);
   other_client.deliver_commit(attempt, 0);
   cluster_.run_for(1s);
   EXPECT_EQ(cluster_.read_image(1, 8, 1), "a");

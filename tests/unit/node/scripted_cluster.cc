@@ -173,7 +173,9 @@ void ScriptedClient::send_commit(const Attempt& attempt, NodeId node_id) {
   VoteTally tally;
   tally.reset({client_id_, attempt.prepare.sequence}, participants.size());
   for (size_t index = 0; index < participants.size(); ++index) {
-    tally.add_reply(index, get_reply(attempt, participants[index].node_id), durability_);
+    tally.add_reply(
+        index, get_reply(attempt, participants[index].node_id), durability_,
+        [this](NodeId other_id) { return links_.get_link(other_id).get_proven_watermark(); });
   }
   MINITX_CHECK(tally.is_complete(), "a vote is missing: sequence={}", attempt.prepare.sequence);
   connect_node(node_id);
@@ -200,7 +202,11 @@ std::optional<Verdict> ScriptedClient::execute_transaction(const Minitransaction
 }
 
 void ScriptedClient::deliver_durable_notice(const Attempt& attempt, NodeId node_id) {
-  deliver_message(node_id, DurableNotice{attempt.prepare.sequence});
+  DurableNotice notice;
+  for (const ParticipantToken& participant : attempt.prepare.participants) {
+    notice.watermarks.push_back(links_.get_link(participant.node_id).get_proven_watermark());
+  }
+  deliver_message(node_id, notice);
 }
 
 std::optional<Verdict> ScriptedClient::get_verdict(const Attempt& attempt, NodeId node_id) const {

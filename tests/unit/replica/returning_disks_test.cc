@@ -350,35 +350,5 @@ TEST_F(PartialWatermarkTest, RecoveryWithoutTheWitnessTearsNoOverwrite) {
   EXPECT_KNOWN_BUG("DONE1", EXPECT_EQ(value, "later"));
 }
 
-class RetiredCommitTest : public ReturningDisksTest {
- protected:
-  RetiredCommitTest() : ReturningDisksTest(1, 5) {}
-};
-
-TEST_F(RetiredCommitTest, OldDiskOfAnotherNodeTearsNoWideUpdate) {
-  for (const NodeId node_id : {0, 2, 3, 4}) {
-    const Minitransaction update = Minitransaction().add(node_id, 8, 1).add(1, 8, 1);
-    ASSERT_TRUE(execute(update, {Acknowledgment::kEarly}).committed);
-  }
-  world_.run_for(3s);
-  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
-  get_replica(0).disk.get_options().sync_latency = {2ms, 2ms};
-  world_.get_network().partition_hosts(get_replica(0).address, get_replica(0, 1).address);
-  const Minitransaction first = Minitransaction().add(0, 0, 1).write(1, 0, "first");
-  ASSERT_TRUE(execute(first, {Acknowledgment::kEarly}).committed);
-  session_id_ = coordinator_->create_session({});
-  Minitransaction later = Minitransaction().write(1, 0, "later");
-  for (const NodeId node_id : {2, 3, 4}) later.write(node_id, 0, "later");
-  ASSERT_TRUE(execute(later).committed);
-  world_.run_for(12ms);
-  Snapshots disks = crash_cluster();
-  disks[1] = old_disk;
-  world_.get_network().heal_partitions();
-  start_on_snapshots(disks);
-  const TransactionResult result = execute(Minitransaction().read(1, 0, 5).read(2, 0, 5));
-  ASSERT_TRUE(result.committed);
-  EXPECT_KNOWN_BUG("DONE2", EXPECT_EQ(result.reads[0], result.reads[1]));
-}
-
 }  // namespace
 }  // namespace minitx

@@ -167,7 +167,8 @@ TEST_F(TransactionKnownBugTest, BurstOfReservedRetriesDelaysALogWriteLittle) {
   primary.resume();
   const WorldTime start_time = world_.get_time();
   ASSERT_TRUE(await_result(writer).committed);
-  EXPECT_KNOWN_BUG("EXIT1", EXPECT_LT((world_.get_time() - start_time) / 1ms, 200));
+  EXPECT_LT((world_.get_time() - start_time) / 1ms, 200);
+  for (Client& client : clients_) EXPECT_TRUE(await_result(client).committed);
 }
 
 TEST_F(TransactionKnownBugTest, AbandonedReservationsOfManyClientsDelayAnUpdateLittle) {

@@ -55,6 +55,29 @@ bool Admission::check_client_points(const DependencyVector& vector) {
   return is_plausible;
 }
 
+bool Admission::add_unproven_votes(const Request& vote, Decision& decision) const {
+  const ParticipantList& participants = vote.prepare.participants;
+  if (!vote.prepare.is_update || !decision.is_commit ||
+      decision.votes.size() != participants.size() ||
+      !is_rule_enabled(SafetyRule::kPersistenceProofs)) {
+    return true;
+  }
+  const DurabilityTable& durability = context_.get_durability();
+  for (size_t index = 0; index < participants.size(); ++index) {
+    const Point point{participants[index].node_id, decision.votes[index].lsn};
+    if (point.node_id == context_.node_id) continue;
+    if (!durability.is_known_ballot(point.node_id, point.lsn)) return false;
+    // A vote that is both proven and lost stops its node. The other participants keep the commit.
+    const auto loss = durability.get_data_losses().find(point.node_id);
+    if (loss != durability.get_data_losses().end() && loss->second >= point.lsn &&
+        get_lsn_ballot(loss->second) == get_lsn_ballot(point.lsn)) {
+      continue;
+    }
+    durability.merge_point(point, decision.vector);
+  }
+  return true;
+}
+
 Status Admission::check_arrival(const Request& request, const MemoryUsage& usage) const {
   // A client may use as much as remains free. One client thus gets half of the limit, and n clients
   // leave 1/(n+1) of it to the others.

@@ -20,6 +20,9 @@ class Admission {
   // Returns whether each remote point of a client's `vector` is within kMaxUnconfirmedRecordCount.
   // Asks the nodes of the others for their persisted LSNs.
   bool check_client_points(const DependencyVector& vector);
+  // Adds to the vector of a client's `decision` the other votes that are not known to be persisted,
+  // so that the commit stays speculative (S17). Returns false if one of them has an unknown ballot.
+  bool add_unproven_votes(const Request& vote, Decision& decision) const;
   // Runs once per request.
   Status check_arrival(const Request& request, const MemoryUsage& usage) const;
   // Runs before each evaluation. A request takes no locks after its deadline, or if it could not be

@@ -14,6 +14,12 @@ namespace minitx {
 struct PrimaryContext {
   const DurabilityTable& get_durability() const { return state.get_durability(); }
   Lsn get_persisted_lsn() const { return get_durability().get_persisted_lsn(node_id); }
+  // Returns the known persisted LSN of any node, with its proof.
+  ProvenWatermark prove_watermark(NodeId proven_node_id) {
+    return prover.prove_watermark(proven_node_id,
+                                  get_durability().get_persisted_lsn(proven_node_id),
+                                  state.get_failure_log());
+  }
   // Returns the local point `lsn` with the age of the oldest unpersisted record, or with one that
   // rules out an early acknowledgment (S11).
   Point make_local_point(Lsn lsn) const {

@@ -32,6 +32,7 @@ std::unique_ptr<Reply> ReplyQueue::create_reply(const AttemptId& attempt_id, Ver
   reply->reservation_queues.clear();
   reply->vector.clear();
   reply->votes.clear();
+  reply->watermarks.clear();
   reply->failed_positions.clear();
   reply->data.clear();
   reply->failure_epoch = 0;
@@ -104,7 +105,14 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
   if (!held_reply.reply)
     held_reply.reply = create_reply(held_reply.attempt_id, Verdict::kCommitted);
   Reply& reply = *held_reply.reply;
-  context_.get_durability().prune_vector(reply.vector);
+  const DurabilityTable& durability = context_.get_durability();
+  if (has_logged_votes(reply)) {
+    for (const Point& point : reply.vector) {
+      if (point.node_id == context_.node_id || !durability.is_persisted(point)) continue;
+      merge_watermark(context_.prove_watermark(point.node_id), reply.watermarks);
+    }
+  }
+  durability.prune_vector(reply.vector);
   reply.persistence_proof = update_reported_lsn(*connection);
   reply.persisted_lsn = connection->reported_lsn;
   // A client knows its own id, which is random and so the longest field.
@@ -151,9 +159,7 @@ uint64_t ReplyQueue::update_reported_lsn(InboundConnection& connection) {
   const Lsn lsn = context_.get_persisted_lsn();
   const bool is_new = std::exchange(connection.reported_lsn, lsn) != lsn;
   if (!is_new || !connection.is_client()) return 0;
-  const FailureEntry* entry = context_.state.get_failure_log().find_latest_entry(context_.node_id);
-  return entry == nullptr ? 0
-                          : context_.prover.compute_proof(context_.node_id, lsn, entry->term_id);
+  return context_.prove_watermark(context_.node_id).persistence_proof;
 }
 
 void ReplyQueue::send_watermark(InboundConnection& connection) {

@@ -18,7 +18,8 @@ constexpr size_t kMaxSharedBulkBytes = size_t{4} << 20;
 constexpr Duration kSharingDuration = 10s;
 // Orders the requests with longer timeouts, so that those with short ones cannot starve them.
 constexpr Duration kMaxOrderingTimeout = 10s;
-// One read from a proxy can complete many large queries, and the next log write waits for them.
+// No request starts after this much CPU time of a pass, since the next log write waits for all of
+// them. One read from a proxy can deliver hundreds that would bypass the queues.
 constexpr Duration kMaxBypassTime = 20ms;
 
 bool is_bulk(const Request& request) {
@@ -27,11 +28,11 @@ bool is_bulk(const Request& request) {
 
 // `used_time` is the CPU time of the earlier requests of this pass.
 bool bypasses_queue(const Request& request, Duration used_time) {
-  if (is_bulk(request)) return false;
+  if (used_time >= kMaxBypassTime || is_bulk(request)) return false;
   // Other sessions wait for the user of a reservation. A large query would cost as much to copy as
   // to run, and its arrival has already taken several passes.
   return request.prepare.reservation_step == ReservationStep::kUse ||
-         (request.encoded_prepare.size() >= kLargeMessageBytes && used_time < kMaxBypassTime);
+         request.encoded_prepare.size() >= kLargeMessageBytes;
 }
 
 // The last quarter of a timeout is left for the sync, and for the later steps of the operation.

@@ -75,6 +75,12 @@ Resolver::Resolution& Resolver::get_resolution(Request& vote) {
   return *resolution;
 }
 
+bool Resolver::add_to_tally(Resolution& resolution, size_t participant_index, const Reply& reply) {
+  return resolution.tally.add_reply(
+      participant_index, reply, context_.get_durability(),
+      [this](NodeId node_id) { return context_.prove_watermark(node_id); });
+}
+
 void Resolver::resolve_orphan(const AttemptId& attempt_id) {
   Request& vote = *executor_.get_requests().find_request(attempt_id);
   if (!vote.prepare.is_update && !is_rule_enabled(SafetyRule::kReadLockResolution)) {
@@ -232,8 +238,7 @@ void Resolver::run_round(Resolution& resolution) {
     resolution.tally.reset(vote.get_id(), participants.size());
     Reply local_vote{.verdict = Verdict::kYes};
     fill_vote_reply(vote, context_.node_id, false, local_vote);
-    resolution.tally.add_reply(*find_participant(participants, context_.node_id), local_vote,
-                               context_.get_durability());
+    add_to_tally(resolution, *find_participant(participants, context_.node_id), local_vote);
   }
   // On a slow cluster the sweep reaches every vote, and its handshakes would slow it further.
   const bool is_urgent = resolution.mode == QueryMode::kSeal || !vote.blocked_owners.empty();
@@ -301,7 +306,7 @@ void Resolver::handle_reply(NodeId node_id, const Reply& reply) {
                                           reply.failure_epoch == failure_log.get_epoch()
                                     : is_final || reply.verdict == Verdict::kSealed ||
                                           (reply.verdict == Verdict::kYes && is_polling);
-  if (!index || !counts || !resolution.tally.add_reply(*index, reply, context_.get_durability()) ||
+  if (!index || !counts || !add_to_tally(resolution, *index, reply) ||
       !resolution.tally.is_complete()) {
     return;
   }
@@ -332,7 +337,7 @@ void Resolver::finish_resolution(Resolution& resolution, const Decision& decisio
   }
 }
 
-bool Resolver::handle_decision(InboundConnection& connection, const Decision& decision) {
+bool Resolver::handle_decision(InboundConnection& connection, Decision& decision) {
   if (connection.is_client() && decision.attempt_id.client_id != connection.get_client_id()) {
     return false;
   }
@@ -347,7 +352,9 @@ bool Resolver::handle_decision(InboundConnection& connection, const Decision& de
     return true;
   }
   if (connection.is_client()) {
-    if (!executor_.get_admission().check_client_points(decision.vector)) {
+    Admission& admission = executor_.get_admission();
+    if (!admission.add_unproven_votes(*request, decision) ||
+        !admission.check_client_points(decision.vector)) {
       resolve_orphan(decision.attempt_id);
       return true;
     }
@@ -466,6 +473,13 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
     for (const VoteSummary& vote : reply->votes) {
       if (may_have_lost_attempt(failure_log, vote.node_id, vote.lsn)) {
         condition.persisted_lsn = outcome->commit_lsn;
+      }
+    }
+    if (has_logged_votes(*reply)) {
+      // The commit no longer lists its persisted points.
+      writer_.merge_unpersisted_watermarks(reply->watermarks);
+      for (const VoteSummary& vote : reply->votes) {
+        merge_watermark(context_.prove_watermark(vote.node_id), reply->watermarks);
       }
     }
     if (const auto* commit =

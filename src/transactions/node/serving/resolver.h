@@ -30,7 +30,7 @@ class Resolver {
   void resolve_orphan(const AttemptId& attempt_id);
   // Both return false if the message is malformed.
   bool handle_query(InboundConnection& connection, const Query& query);
-  bool handle_decision(InboundConnection& connection, const Decision& decision);
+  bool handle_decision(InboundConnection& connection, Decision& decision);
   void handle_reply(NodeId node_id, const Reply& reply);
   void handle_new_link(NodeId node_id);
   // A failover ends the probes of its node. This repeats those that no coordinator will make
@@ -64,6 +64,7 @@ class Resolver {
 
   Duration get_round_trip_time() const;
   Resolution& get_resolution(Request& vote);
+  bool add_to_tally(Resolution& resolution, size_t participant_index, const Reply& reply);
   void schedule_sweep();
   void handle_blocked_waiter(Request& vote, const Priority& waiter_priority);
   // Like the methods of the Executor. Both destroy the request's Resolution.

@@ -12,11 +12,12 @@ constexpr Duration kWatermarkLogDelay = 20ms;
 // Far above any normal sync, so that overload does not bring the watches back. A request that
 // conflicts with the commit watches its points sooner.
 constexpr Duration kNoticeTimeout = 500ms;
+constexpr Lsn kUnloggedLsn = ~Lsn{0};
 
 }  // namespace
 
 void StateWriter::log_vote(Request& request) {
-  if (has_unlogged_retirement_) log_watermarks();
+  log_watermarks();
   request.vote_lsn = context_.log.get_last_lsn() + 1;
   context_.get_durability().merge_point(context_.make_local_point(request.vote_lsn),
                                         request.vector);
@@ -26,7 +27,7 @@ void StateWriter::log_vote(Request& request) {
 }
 
 void StateWriter::commit_request(Request& request, std::vector<VoteSummary> votes) {
-  if (has_unlogged_retirement_) log_watermarks();
+  log_watermarks();
   const DurabilityTable& durability = context_.get_durability();
   if (!request.is_distributed()) {
     durability.merge_point(context_.make_local_point(context_.log.get_last_lsn() + 1),
@@ -63,13 +64,6 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
     links_.watch_points(record.remote_points);
   }
   ++context_.statistics.commit_count;
-}
-
-void StateWriter::retire_commit(const AttemptId& attempt_id) {
-  const Lsn commit_lsn = context_.state.get_outcomes().find_peer_commit_lsn(attempt_id);
-  if (context_.state.get_speculative_commits().find_commit(commit_lsn) != nullptr) {
-    context_.apply_record(RetirementRecord{commit_lsn}, Urgency::kLazy);
-  }
 }
 
 void StateWriter::watch_unannounced_commits() {
@@ -115,11 +109,9 @@ void StateWriter::undo_lost_commits() {
 }
 
 bool StateWriter::record_persisted_lsn(NodeId node_id, Lsn lsn) {
-  const size_t commit_count = context_.state.get_speculative_commits().get_commit_count();
   if (!context_.state.advance_persisted_lsn(node_id, lsn)) return false;
   if (node_id != context_.node_id) {
-    has_unlogged_retirement_ |= commit_count > 0;
-    schedule_watermark(node_id, lsn);
+    schedule_watermark(node_id);
     return true;
   }
   unpersisted_writes_.drop_persisted_writes(lsn);
@@ -134,27 +126,39 @@ void StateWriter::log_known_watermarks() {
   const auto& lsns = context_.get_durability().get_persisted_lsns();
   for (NodeId node_id = 0; node_id < lsns.size(); ++node_id) {
     if (node_id != context_.node_id && get_lsn_index(lsns[node_id]) != 0) {
-      // An earlier term of this process may have retired a commit.
-      has_unlogged_retirement_ = true;
-      schedule_watermark(node_id, lsns[node_id]);
+      schedule_watermark(node_id);
     }
   }
 }
 
-void StateWriter::schedule_watermark(NodeId node_id, Lsn lsn) {
-  unlogged_watermarks_[node_id] = lsn;
+void StateWriter::schedule_watermark(NodeId node_id) {
+  if (node_id >= watermark_record_lsns_.size()) watermark_record_lsns_.resize(node_id + 1);
+  if (std::exchange(watermark_record_lsns_[node_id], kUnloggedLsn) == kUnloggedLsn) return;
+  unlogged_node_ids_.push_back(node_id);
   if (!watermark_timer_.is_pending()) {
     watermark_timer_.start_after(kWatermarkLogDelay, [this] { log_watermarks(); });
   }
 }
 
 void StateWriter::log_watermarks() {
-  has_unlogged_retirement_ = false;
-  if (unlogged_watermarks_.empty()) return;
-  WatermarksRecord record;
-  for (const auto& [node_id, lsn] : unlogged_watermarks_) record.points.push_back({node_id, lsn});
-  unlogged_watermarks_.clear();
-  context_.append_record(record, Urgency::kLazy);
+  if (unlogged_node_ids_.empty()) return;
+  watermarks_record_.points.clear();
+  for (const NodeId node_id : unlogged_node_ids_) {
+    // The origin time is unused, and 0 has the shortest encoding.
+    watermarks_record_.points.push_back(
+        {node_id, context_.get_durability().get_persisted_lsn(node_id), TimePoint()});
+  }
+  const Lsn record_lsn = context_.append_record(watermarks_record_, Urgency::kLazy);
+  for (const NodeId node_id : unlogged_node_ids_) watermark_record_lsns_[node_id] = record_lsn;
+  unlogged_node_ids_.clear();
+}
+
+void StateWriter::merge_unpersisted_watermarks(ProvenWatermarks& target) {
+  for (NodeId node_id = 0; node_id < watermark_record_lsns_.size(); ++node_id) {
+    if (watermark_record_lsns_[node_id] > context_.get_persisted_lsn()) {
+      merge_watermark(context_.prove_watermark(node_id), target);
+    }
+  }
 }
 
 void StateWriter::extend_log_to(Lsn lsn) {

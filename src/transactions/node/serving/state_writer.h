@@ -26,8 +26,6 @@ class StateWriter {
   // commit record is the vote, and is added to the vector.
   void commit_request(Request& request, std::vector<VoteSummary> votes);
   void abort_vote(const Request& request, bool is_revocation);
-  // Handles a DurableNotice.
-  void retire_commit(const AttemptId& attempt_id);
   // Undoes the speculative commits that have a lost point, newest first.
   void undo_lost_commits();
 
@@ -36,6 +34,11 @@ class StateWriter {
   // Logs every persisted LSN of the other nodes. This replica may have learned one as the primary
   // of an earlier ballot, and stepped down before it told its followers.
   void log_known_watermarks();
+  // Logs the persisted LSNs that were learned since the last call. Each vote and commit does so
+  // first, because it omits the points that they cover (S17).
+  void log_watermarks();
+  // Adds the watermarks that this node would forget in a crash.
+  void merge_unpersisted_watermarks(ProvenWatermarks& target);
 
   // Merges into `vector` the local point that a read of `accesses` depends on.
   void inherit_local_point(std::span<const Access> accesses, DependencyVector& vector);
@@ -55,8 +58,7 @@ class StateWriter {
     AttemptId attempt_id;
   };
 
-  void schedule_watermark(NodeId node_id, Lsn lsn);
-  void log_watermarks();
+  void schedule_watermark(NodeId node_id);
   void watch_unannounced_commits();
 
   PrimaryContext& context_;
@@ -64,16 +66,18 @@ class StateWriter {
   UnpersistedWrites unpersisted_writes_;
   std::deque<ClosedVote> closed_votes_;
   absl::btree_map<AttemptId, Lsn> revocation_lsns_;
-  // The persisted LSNs of other nodes that have been learned but not logged.
-  absl::btree_map<NodeId, Lsn> unlogged_watermarks_;
-  // One of them may have retired a point of a commit, which no later update inherits. It must
-  // precede those updates in the log, or a restarted node could undo that commit over their bytes.
-  bool has_unlogged_retirement_ = false;
+  // The other nodes whose latest persisted LSN is not logged.
+  std::vector<NodeId> unlogged_node_ids_;
+  // By node id: the local record with its latest persisted LSN, or the highest Lsn if there is none
+  // yet.
+  std::vector<Lsn> watermark_record_lsns_;
   Timer watermark_timer_;
   // The deadline and LSN of each recent commit whose client should send a DurableNotice.
   std::deque<std::pair<TimePoint, Lsn>> notice_deadlines_;
   Timer notice_timer_;
-  VoteCommitRecord commit_record_;  // Reused for its capacity.
+  // Both are reused for their capacity.
+  VoteCommitRecord commit_record_;
+  WatermarksRecord watermarks_record_;
 };
 
 }  // namespace minitx

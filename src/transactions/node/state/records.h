@@ -107,7 +107,8 @@ struct UndoRecord {
   MINITX_FIELDS(commit_lsn, writes)
 };
 
-// The client of a speculative commit has reported that it is durable.
+// The client of a speculative commit has reported that it is durable. Only releases up to 0.4.0
+// wrote it.
 struct RetirementRecord {
   static constexpr RecordType kType = RecordType::kRetirement;
   Lsn retired_lsn = 0;  // Of the commit record.
