@@ -192,29 +192,31 @@ def create_cluster(replica_count, output_directory):
             write_expected_state(cluster, output_directory / "backup")
         failure_epoch = cluster.get_status()["failure_epoch"]
         kill_with_open_votes(cluster)
-        copy = shutil.copytree(cluster.directory, output_directory / cluster.directory.name,
-                               ignore=shutil.ignore_patterns("*.log", "*.lock"))
+        copy = shutil.copytree(cluster.directory, output_directory / cluster.directory.name)
         cluster.start()
         write_expected_state(cluster, copy, failure_epoch=failure_epoch)
     finally:
         cluster.stop("--kill")
 
 
-def main():
-    archive = ARCHIVE_DIRECTORY / f"{run_minitx('--version').stdout.split()[-1]}.tar.xz"
-    output_directory = WORK_DIRECTORY / "output"
+def write_archive(archive, work_directory, write_cluster):
+    """Archives what `write_cluster(replica_count, output_directory)` creates."""
+    archive.parent.mkdir(exist_ok=True)
+    output_directory = work_directory / "output"
     output_directory.mkdir(parents=True)
     try:
         for replica_count in [1, 3]:
-            create_cluster(replica_count, output_directory)
+            write_cluster(replica_count, output_directory)
         subprocess.run(
             ["tar", "--create", "--use-compress-program=xz -9", "--sort=name", "--numeric-owner",
-             "--file", archive, "--directory", output_directory, "."],
+             "--exclude=*.log", "--exclude=*.lock", "--file", archive, "--directory",
+             output_directory, "."],
             check=True,
         )
     finally:
-        shutil.rmtree(WORK_DIRECTORY)
+        shutil.rmtree(work_directory)
 
 
 if __name__ == "__main__":
-    main()
+    version = run_minitx("--version").stdout.split()[-1]
+    write_archive(ARCHIVE_DIRECTORY / f"{version}.tar.xz", WORK_DIRECTORY, create_cluster)

@@ -7,6 +7,8 @@ import subprocess
 
 import pytest
 from diverged_data import ARCHIVE as DIVERGED_ARCHIVE
+from forced_data import ARCHIVE as FORCED_ARCHIVE
+from forced_data import KEPT_OFFSET, LOST_OFFSET
 from local_cluster import run_minitx, wait_until
 from mounts import mount_twice, requires_fuse
 from released_data import (
@@ -87,11 +89,31 @@ def test_manager_state_opens_without_the_replicas(released_cluster):
     assert status["failure_epoch"] >= load_expected_state(cluster.directory)["failure_epoch"] > 4
 
 
-def test_diverged_failure_logs_merge(allocate_cluster, replica_count):
-    cluster = allocate_cluster()
+def extract_cluster(archive, replica_count, cluster):
     cluster.directory.mkdir()
-    subprocess.run(["tar", "-xf", DIVERGED_ARCHIVE, "--no-same-owner", "--strip-components=2",
+    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "--strip-components=2",
                     "-C", cluster.directory, f"./cluster-{replica_count}"], check=True)
+    return cluster
+
+
+def test_forced_cluster_resolves_its_open_votes_as_its_release(allocate_cluster, replica_count):
+    cluster = extract_cluster(FORCED_ARCHIVE, replica_count, allocate_cluster())
+    reads = [f"read {node_id} {COMMITTED_OFFSET} 8" for node_id in [0, 1]]
+    reads += [f"read 0 {KEPT_OFFSET} 4", f"read 0 {LOST_OFFSET} 4"]
+    # Both votes exist, but the reverted disks may lack a revocation.
+    outcome = "previous" if replica_count == 3 else "in doubt"
+    for _ in range(2):
+        cluster.start()
+        cluster.wait_until_healthy()
+        assert cluster.run("exec", *reads, "--raw").stdout == outcome * 2 + "kept" + "\0" * 4
+        assert describe_nodes(cluster) == load_expected_state(cluster.directory)["nodes"]
+        for delta in [1, -1]:
+            cluster.run("exec", f"add 0 0 {delta}", f"add 1 0 {delta}")
+        cluster.stop("--kill")
+
+
+def test_diverged_failure_logs_merge(allocate_cluster, replica_count):
+    cluster = extract_cluster(DIVERGED_ARCHIVE, replica_count, allocate_cluster())
     for old_value, new_value in [("new", "end"), ("end", "new")]:
         cluster.start()
         cluster.run("exec", f"compare 0 0 {old_value}", f"compare 1 0 {old_value}",

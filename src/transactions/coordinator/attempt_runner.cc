@@ -16,7 +16,6 @@ using Stage = Transaction::Stage;
 
 constexpr Duration kSilenceCheckInterval = 5ms;
 constexpr Duration kMaxSilenceCheckInterval = 100ms;
-constexpr Duration kOutcomeQueryInterval = 100ms;
 // The arrival timeout, which doubles up to 2 s, outgrows any shorter transfer.
 constexpr Duration kMinSlowArrivalTime = 500ms;
 // Replies also wait for locks and syncs, which say nothing about the node's liveness.
@@ -52,27 +51,18 @@ Status make_contention_error(const Transaction& transaction) {
                     queue.node_id, queue.offset);
 }
 
-Status make_forced_recovery_error(const Transaction& transaction) {
+Status make_divergence_error(const Transaction& transaction) {
   return make_error(StatusCode::kOutcomeUnknown,
-                    "a forced recovery has lost records of the minitransaction or of its "
-                    "dependencies, and it may stay committed on some nodes: transaction_id={}",
+                    "the minitransaction depends on a node that has served from two diverged sets "
+                    "of data directories, and may stay committed on some nodes: transaction_id={}",
                     transaction.id);
 }
 
-// A crash loses only points that were never persisted, so every node undoes their dependents. After
-// a forced recovery, a node that has seen the point persisted keeps them.
-bool is_lost_only_by_acceptance(const DependencyVector& vector, const FailureLog& failure_log) {
-  bool is_lost = false;
-  for (const Point& point : vector) {
-    if (!failure_log.is_lost(point.node_id, point.lsn)) continue;
-    if (failure_log.requires_undo(point.node_id, point.lsn) &&
-        failure_log.get_accepted_ballot(point.node_id, AcceptanceScope::kRevocations) <=
-            get_lsn_ballot(point.lsn)) {
-      return false;
-    }
-    is_lost = true;
-  }
-  return is_lost;
+// No node undoes the dependents of a lost point that is ambiguous.
+bool requires_undo(const DependencyVector& vector, const DurabilityTable& durability) {
+  return std::ranges::any_of(vector, [&](const Point& point) {
+    return durability.get_failure_log().requires_undo(point.node_id, point.lsn);
+  });
 }
 
 // A failure entry precedes the Welcome of its primary, so no prepare reaches an old disk that this
@@ -88,9 +78,9 @@ Status check_data_loss(const Transaction& transaction, const DurabilityTable& du
                           node_id, durability.get_failure_log().get_reused_ballot(node_id));
       }
       return make_error(StatusCode::kDataLoss,
-                        "data loss: node {0} restarted on an old data directory, without durable "
-                        "updates that this client has seen; `minitx force-recovery --node {0}` "
-                        "accepts the loss: persisted_lsn={1:#x}",
+                        "data loss: node {} restarted on an old data directory, without durable "
+                        "updates that this client has seen; the operator must return its current "
+                        "disks, or run `minitx salvage`: persisted_lsn={:#x}",
                         node_id, lsn);
     }
   }
@@ -160,7 +150,6 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   // A step without items only waits in a queue.
   if (!transaction.deferred_plan || transaction.plan.get_total_bytes() > 0)
     ++transaction.attempt_count;
-  track_loss_acceptances();
   transaction.sequence = next_sequence_++;
   transaction.send_time = scheduler_.get_time();
   transaction.tally.reset({client_id_, transaction.sequence}, shares.size());
@@ -310,9 +299,6 @@ void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
     links_.get_link(node_id).record_response_time(
         std::min(scheduler_.get_time() - transaction.send_time, kMaxResponseTimeSample));
   }
-  if (participant_outcomes_.contains(transaction.sequence)) {
-    return handle_participant_outcome(transaction, *index, reply);
-  }
   switch (reply.verdict) {
     case Verdict::kYes:
     case Verdict::kSealed:
@@ -402,7 +388,7 @@ void AttemptRunner::conclude_if_decided(Transaction& transaction) {
         transaction,
         make_error(StatusCode::kOutcomeUnknown,
                    "the outcome was dropped, because the client was disconnected for longer than "
-                   "client_expiry, or lost in a forced recovery: transaction_id={}",
+                   "client_expiry: transaction_id={}",
                    transaction.id));
   }
   if (!transaction.plan.is_update() && has_failed_participant(transaction)) {
@@ -502,99 +488,28 @@ void AttemptRunner::check_for_loss(Transaction& transaction) {
   const bool has_attempt =
       transaction.stage == Stage::kVoting || transaction.stage == Stage::kResolving;
   if (!has_attempt) return;
-  if (const auto found = participant_outcomes_.find(transaction.sequence);
-      found != participant_outcomes_.end()) {
-    // A participant may have undone its commit since it answered.
-    std::ranges::replace(found->second, Verdict::kCommitted, Verdict::kWaiting);
-    return;
+  const DependencyVector& vector = transaction.tally.get_decision().vector;
+  if (!durability_.is_lost(vector) && !durability_.is_lost(transaction.session_vector)) return;
+  if (transaction.plan.is_update() && !requires_undo(vector, durability_) &&
+      !requires_undo(transaction.session_vector, durability_)) {
+    close_attempt(transaction, nullptr);
+    return fail_transaction(transaction, make_divergence_error(transaction));
   }
-  track_loss_acceptances();
-  if (needs_every_outcome(transaction)) {
-    if (transaction.stage == Stage::kVoting) start_resolution(transaction);
-    participant_outcomes_[transaction.sequence].assign(transaction.participants.size(),
-                                                       Verdict::kWaiting);
-    query_missing_outcomes(transaction);
-  } else if (durability_.is_lost(transaction.tally.get_decision().vector) ||
-             durability_.is_lost(transaction.session_vector)) {
-    abort_attempt(transaction);
-    retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"});
-  }
+  abort_attempt(transaction);
+  retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"});
 }
 
 void AttemptRunner::handle_lost_result(Transaction& transaction) {
   if (transaction.plan.is_update() && transaction.result.committed &&
-      is_lost_only_by_acceptance(transaction.vector, durability_.get_failure_log())) {
-    return fail_transaction(transaction, make_forced_recovery_error(transaction));
+      !requires_undo(transaction.vector, durability_)) {
+    return fail_transaction(transaction, make_divergence_error(transaction));
   }
   retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"});
-}
-
-void AttemptRunner::track_loss_acceptances() {
-  const FailureLog& failure_log = durability_.get_failure_log();
-  for (const FailureEntry& entry : failure_log.get_entries_after(tracked_epoch_)) {
-    if (entry.node_id == kMarkerNodeId && entry.ballot != 0) acceptance_sequence_ = next_sequence_;
-  }
-  tracked_epoch_ = failure_log.get_epoch();
-}
-
-// After a forced recovery, neither one participant's abort nor a lost point proves that no other
-// participant keeps the commit.
-bool AttemptRunner::needs_every_outcome(const Transaction& transaction) const {
-  const FailureLog& failure_log = durability_.get_failure_log();
-  return transaction.plan.is_update() &&
-         (transaction.sequence < acceptance_sequence_ ||
-          has_accepted_loss(transaction.participants, failure_log) ||
-          is_lost_only_by_acceptance(transaction.tally.get_decision().vector, failure_log) ||
-          is_lost_only_by_acceptance(transaction.session_vector, failure_log));
-}
-
-// A participant with an open vote decides by itself, and is asked again.
-void AttemptRunner::query_missing_outcomes(Transaction& transaction) {
-  const std::vector<Verdict>& outcomes = participant_outcomes_.at(transaction.sequence);
-  for (size_t index = 0; index < outcomes.size(); ++index) {
-    if (outcomes[index] == Verdict::kWaiting) send_revocation(transaction, index);
-  }
-  transaction.stage_timer.start_after(
-      kOutcomeQueryInterval, [this, &transaction] { query_missing_outcomes(transaction); });
-}
-
-void AttemptRunner::handle_participant_outcome(Transaction& transaction, size_t participant_index,
-                                               Reply& reply) {
-  std::vector<Verdict>& outcomes = participant_outcomes_.at(transaction.sequence);
-  if (reply.verdict == Verdict::kCommitted) {
-    const bool awaits_undo = std::ranges::any_of(reply.vector, [this](const Point& point) {
-      return durability_.get_failure_log().requires_undo(point.node_id, point.lsn);
-    });
-    if (awaits_undo ||
-        !transaction.tally.add_reply(participant_index, reply, durability_, [this](NodeId node_id) {
-          return links_.get_link(node_id).get_proven_watermark();
-        }))
-      return;
-    transaction.share_states[participant_index].has_read_data = true;
-    transaction.read_data[participant_index].swap(reply.data);
-  } else if (reply.verdict != Verdict::kAborted && reply.verdict != Verdict::kUnknown) {
-    return;
-  }
-  outcomes[participant_index] = reply.verdict;
-  if (std::ranges::count(outcomes, Verdict::kWaiting) > 0) return;
-
-  const bool is_unanimous = std::ranges::count(outcomes, reply.verdict) == std::ssize(outcomes);
-  if (is_unanimous && reply.verdict == Verdict::kAborted) {
-    abort_attempt(transaction);
-    retry_transaction(transaction, {StatusCode::kAborted, "a forced recovery aborted the attempt"});
-  } else if (is_unanimous && reply.verdict == Verdict::kCommitted &&
-             !durability_.is_lost(transaction.tally.get_decision().vector)) {
-    conclude_if_decided(transaction);
-  } else {
-    close_attempt(transaction, nullptr);
-    fail_transaction(transaction, make_forced_recovery_error(transaction));
-  }
 }
 
 void AttemptRunner::close_attempt(Transaction& transaction, Decision* decision,
                                   size_t skipped_index) {
   attempts_.erase(transaction.sequence);
-  participant_outcomes_.erase(transaction.sequence);
   gate_.get_window().release_attempt(transaction);
   transaction.stage_timer.cancel();
   const bool is_resolving = std::exchange(transaction.stage, Stage::kIdle) == Stage::kResolving;
@@ -745,7 +660,7 @@ void AttemptRunner::handle_new_connection(NodeId node_id) {
 }
 
 void AttemptRunner::handle_link_up(NodeId node_id) {
-  // A vote that stays open can commit after a forced recovery has lost the revocation.
+  // A vote that stays open can commit in a salvage that lacks the revocation.
   NodeTraffic& traffic = get_traffic(node_id);
   for (const uint64_t sequence : traffic.aborted_sequences) {
     links_.get_link(node_id).send(Decision{.attempt_id = {client_id_, sequence}});

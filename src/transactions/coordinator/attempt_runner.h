@@ -75,10 +75,6 @@ class AttemptRunner final : private BallotChecker::Observer {
   void send_confirmation(NodeId node_id);
   void start_resolution(Transaction& transaction);
   void send_revocation(const Transaction& transaction, size_t participant_index);
-  void track_loss_acceptances();
-  bool needs_every_outcome(const Transaction& transaction) const;
-  void query_missing_outcomes(Transaction& transaction);
-  void handle_participant_outcome(Transaction& transaction, size_t participant_index, Reply& reply);
   void schedule_silence_check(Transaction& transaction, Duration delay);
   void check_silent_participants(Transaction& transaction);
   void probe_missing_participants(const Transaction& transaction);
@@ -120,13 +116,6 @@ class AttemptRunner final : private BallotChecker::Observer {
   std::deque<Transaction*> finished_transactions_;
   uint64_t next_sequence_ = 1;
   Timer confirmation_timer_{scheduler_};
-  // The attempts below this sequence precede a loss acceptance among the first `tracked_epoch_`
-  // failure entries.
-  uint64_t acceptance_sequence_ = 0;
-  FailureEpoch tracked_epoch_ = 0;
-  // By sequence, for the attempts with needs_every_outcome: each participant's final verdict, or
-  // kWaiting.
-  absl::flat_hash_map<uint64_t, std::vector<Verdict>> participant_outcomes_;
   absl::flat_hash_map<uint64_t, Transaction*> attempts_;  // By sequence.
   std::vector<NodeTraffic> traffic_;                      // By node id.
   Prepare prepare_;                                       // Reused for its capacity.

@@ -328,8 +328,6 @@ void Coordinator::handle_outcomes() {
 }
 
 void Coordinator::handle_outcome(Transaction& transaction) {
-  // Nothing else would tell this client that an operator has accepted the loss.
-  if (transaction.result.status.code() == StatusCode::kDataLoss) subscription_.probe_manager();
   if (!transaction.result.status.ok()) return finish_transaction(transaction);
   durability_.merge_vector(transaction.session_vector, transaction.vector);
   durability_.prune_vector(transaction.vector);

@@ -42,12 +42,8 @@ const DependencyVector& SessionState::get_vector() {
 }
 
 void SessionState::add_early_result(const Transaction& transaction) {
-  early_results_.push_back({transaction.id,
-                            transaction.vector,
-                            context_.scheduler.get_time(),
-                            ++last_serial_,
-                            {},
-                            transaction.plan.is_update() && transaction.result.committed});
+  early_results_.push_back(
+      {transaction.id, transaction.vector, context_.scheduler.get_time(), ++last_serial_, {}});
   for (const TransactionPlan::Share& share : transaction.plan.get_shares()) {
     early_results_.back().participant_ids.push_back(share.node_id);
   }
@@ -80,7 +76,7 @@ void SessionState::handle_persisted_point() {
   }
 }
 
-void SessionState::remove_accepted_points(EarlyResult& result) {
+void SessionState::remove_ambiguous_points(EarlyResult& result) {
   const FailureLog& failure_log = context_.durability.get_failure_log();
   DependencyVector remaining_points;
   const Point* participant_point = nullptr;
@@ -93,12 +89,8 @@ void SessionState::remove_accepted_points(EarlyResult& result) {
     }
   }
   if (participant_point != nullptr) {
-    if ((!result.is_committed_update || result.participant_ids.size() == 1) &&
-        !failure_log.is_ambiguous(participant_point->node_id, participant_point->lsn)) {
-      return;
-    }
     partial_loss_ = make_error(StatusCode::kDataLoss,
-                               "data loss: after a forced recovery, one node may lack an early "
+                               "data loss: a node with diverged data directories may lack an early "
                                "result that no other node undoes: transaction_id={} node_id={}",
                                result.transaction_id, participant_point->node_id);
     next_execution_error_ = partial_loss_;
@@ -109,7 +101,7 @@ void SessionState::remove_accepted_points(EarlyResult& result) {
 void SessionState::handle_failure_entries(absl::btree_set<NodeId>& lost_node_ids) {
   const DurabilityTable& durability = context_.durability;
   vector_.clear();
-  for (EarlyResult& result : early_results_) remove_accepted_points(result);
+  for (EarlyResult& result : early_results_) remove_ambiguous_points(result);
   if (!partial_loss_.ok() && !durability_waiters_.empty())
     fail_durability_waiters(std::exchange(partial_loss_, {}));
   std::erase_if(early_results_, [&](const EarlyResult& result) {

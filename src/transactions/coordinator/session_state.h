@@ -79,7 +79,6 @@ class SessionState {
     TimePoint ack_time;
     uint64_t serial;
     absl::InlinedVector<NodeId, 4> participant_ids;
-    bool is_committed_update;
   };
   // Waits for the early results up to the serial `key`, or for the outcome of the transaction
   // `key`.
@@ -92,9 +91,9 @@ class SessionState {
     Timer timer;
   };
 
-  // Removes the lost points of a result that a forced recovery leaves in effect on some node, and
+  // Removes the lost points of a result that stays in effect on some node, and
   // that therefore belongs in no notice.
-  void remove_accepted_points(EarlyResult& result);
+  void remove_ambiguous_points(EarlyResult& result);
   void fail_durability_waiters(const Status& error);
   Status check_rollback() const;
   void stop_awaiting_point();

@@ -20,26 +20,15 @@ struct DataLossClaim {
   MINITX_FIELDS(node_id, persisted_lsn, persistence_proof, term_id)
 };
 
-// Returns the marker entry by which an operator accepts the loss of any records that `node_id`
-// wrote before `ballot`. Its end_lsn holds the node id. Its term_id holds `first_unknown_ballot`,
-// from which on the manager knows no entry of the node, or 0.
-FailureEntry make_loss_acceptance(NodeId node_id, Ballot ballot,
-                                  AcceptanceScope scope = AcceptanceScope::kRevocations,
-                                  Ballot first_unknown_ballot = 0);
-
-// Returns whether an operator has accepted the loss of records of the ballot of `lsn`.
+// Returns whether a stored loss acceptance covers the ballot of `lsn`, which voids that evidence.
 bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn);
 
-// Returns whether a later primary of `node_id` has taken over, and an operator has accepted that it
-// may lack the vote or the outcome of an attempt. `lsn` is the token or the vote of that attempt.
-bool may_have_lost_attempt(const FailureLog& failure_log, NodeId node_id, Lsn lsn);
-
-// Returns whether two primaries of `node_id` have served in one ballot, and no operator has
-// accepted that. The node can keep the records of only one.
+// Returns whether two primaries of `node_id` have served in one ballot, and no loss acceptance
+// covers that. The node can keep the records of only one.
 bool has_unaccepted_reuse(const FailureLog& failure_log, NodeId node_id);
 
 // Returns whether `failure_log` has lost the record at `persisted_lsn`, or may have in a reused
-// ballot, and no operator has accepted that. A record that starts a ballot holds no data, and is
+// ballot, and no loss acceptance covers that. A record that starts a ballot holds no data, and is
 // never reported.
 bool is_data_loss(const FailureLog& failure_log, NodeId node_id, Lsn persisted_lsn);
 

@@ -54,8 +54,11 @@ struct FailureEntry {
   [[nodiscard]] bool read_fixed(Decoder& decoder);
 };
 
-// What a loss acceptance assumes about the records that the node lacks; see data_loss.h. Each scope
-// includes the earlier ones.
+// A loss acceptance is the marker by which `force-recovery`, in releases up to 0.4.0, gave up the
+// records that a node wrote before the marker's ballot. Its end_lsn holds the node id, and its
+// term_id the first_unknown_ballot.
+//
+// Its scope is what it assumes about those records. Each scope includes the earlier ones.
 enum class AcceptanceScope : uint8_t {
   // None was persisted, as far as the manager can tell. A witness that knows better stops nothing.
   kWitnesses,
@@ -135,7 +138,8 @@ class FailureLog {
   struct Acceptance {
     Ballot ballot = 0;
     AcceptanceScope scope = AcceptanceScope::kRevocations;
-    uint64_t first_unknown_ballot = 0;  // See make_loss_acceptance.
+    // From this ballot on, the manager knew no entry of the node. 0 if there is none.
+    uint64_t first_unknown_ballot = 0;
   };
 
   std::span<const Acceptance> get_acceptances(NodeId node_id) const;

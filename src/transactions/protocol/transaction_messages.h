@@ -168,11 +168,11 @@ enum class Verdict : uint8_t {
   kFailed,     // A compare or an allocation failed.
   kAborted,
   kRefused,  // Aborted, for the reason in `refusal_code` and `data`.
-  // To a resolver: the prepare is queued or may still arrive. To a client: the vote is open; see
-  // has_accepted_loss.
+  // To a resolver: the prepare is queued or may still arrive. To a client: the node lacks a quorum
+  // for its vote.
   kWaiting,
-  // To a client: it expired, and its outcomes were dropped (S5). To a resolver: has_accepted_loss
-  // holds, and the sender has no commit. The LSN of its vote is 0 if it has none.
+  // To a client: it expired, and its outcomes were dropped (S5). To a resolver: see
+  // forced_vote_migration.h.
   kUnknown,
   // Aborted, because an older transaction has reserved the range whose offset `data` encodes.
   kReserved,

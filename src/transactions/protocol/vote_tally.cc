@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
-#include "protocol/data_loss.h"
 
 namespace minitx {
 
@@ -13,13 +12,6 @@ std::optional<size_t> find_participant(const ParticipantList& participants, Node
                            [&](const ParticipantToken& other) { return other.node_id < node_id; });
   if (found == participants.end() || found->node_id != node_id) return std::nullopt;
   return found - participants.begin();
-}
-
-bool has_accepted_loss(const ParticipantList& participants, const FailureLog& failure_log) {
-  return std::any_of(
-      participants.begin(), participants.end(), [&](const ParticipantToken& participant) {
-        return may_have_lost_attempt(failure_log, participant.node_id, participant.token);
-      });
 }
 
 void VoteTally::reset(AttemptId attempt_id, size_t participant_count) {

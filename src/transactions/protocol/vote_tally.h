@@ -13,10 +13,6 @@ namespace minitx {
 // Returns the position of `node_id` in `participants`, if it is there.
 std::optional<size_t> find_participant(const ParticipantList& participants, NodeId node_id);
 
-// Returns whether may_have_lost_attempt holds for a participant. Votes then decide nothing: the
-// attempt is committed if and only if a participant has already committed it.
-bool has_accepted_loss(const ParticipantList& participants, const FailureLog& failure_log);
-
 // Collects the votes of one attempt. It is committed once every participant has voted yes or one
 // reports the commit, unless the union of the vectors is lost.
 class VoteTally {

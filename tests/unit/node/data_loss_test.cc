@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "node/node_state.h"
+#include "unit/loss_acceptance.h"
 #include "unit/node/vector_image.h"
 
 namespace minitx {

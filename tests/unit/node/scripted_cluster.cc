@@ -1,7 +1,7 @@
 #include "unit/node/scripted_cluster.h"
 
 #include "base/errors.h"
-#include "protocol/data_loss.h"
+#include "unit/loss_acceptance.h"
 
 namespace minitx {
 
@@ -29,16 +29,20 @@ Lsn ManualLog::start_next_ballot() {
 // Hands a connection to the node's participant once its Hello has arrived.
 class ScriptedCluster::Greeter final : public ConnectionHandler {
  public:
-  Greeter(Node& node, std::unique_ptr<Connection> connection)
-      : node_(node), connection_(std::move(connection)) {
+  Greeter(NodeId node_id, Node& node, std::unique_ptr<Connection> connection)
+      : node_id_(node_id), node_(node), connection_(std::move(connection)) {
     connection_->set_handler(*this);
   }
   void handle_message(ByteView message) override {
-    node_.participant->accept_connection(std::move(connection_), *decode_message<Hello>(message));
+    const std::optional<Hello> hello = decode_message<Hello>(message);
+    // A scripted node relays nothing, and must not answer for another node.
+    if (!hello || hello->node_id != node_id_) return;
+    node_.participant->accept_connection(std::move(connection_), *hello);
   }
   void handle_close(const Status& /*reason*/) override {}
 
  private:
+  const NodeId node_id_;
   Node& node_;
   std::unique_ptr<Connection> connection_;
 };
@@ -52,8 +56,8 @@ ScriptedCluster::ScriptedCluster(NodeId node_count, uint64_t node_bytes, const S
     config_.nodes.push_back({node_bytes, {{.address = address}}});
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(world_, address));
     node.process.set_pass_duration({1us, 1us});
-    node.listener = *node.process.listen(address, [this, &node](auto connection) {
-      greeters_.push_back(std::make_shared<Greeter>(node, std::move(connection)));
+    node.listener = *node.process.listen(address, [this, node_id, &node](auto connection) {
+      greeters_.push_back(std::make_shared<Greeter>(node_id, node, std::move(connection)));
     });
   }
   for (NodeId node_id = 0; node_id < node_count; ++node_id) crash_node(node_id);

@@ -74,7 +74,7 @@ class ScriptedCluster {
   void set_link_blocked(NodeId first_node_id, NodeId second_node_id, bool is_blocked);
   // Restarts the node from its persisted records, and announces that to every node.
   void crash_node(NodeId node_id);
-  // Likewise, and announces that an operator has accepted the loss of persisted records.
+  // Likewise, after the marker of a forced recovery by release 0.4.0.
   void force_recovery(NodeId node_id, AcceptanceScope scope = AcceptanceScope::kRevocations);
 
   Bytes read_image(NodeId node_id, uint64_t offset, uint64_t length);

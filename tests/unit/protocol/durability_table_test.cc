@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/data_loss.h"
+#include "unit/loss_acceptance.h"
 
 namespace minitx {
 namespace {

@@ -293,12 +293,10 @@ TEST_P(OldDiskTest, LateProofStopsTheNodePermanently) {
   expect_wait_reason("durable updates are lost");
 }
 
-TEST_P(OldDiskTest, LateDecisionOfAClientIsOnlyAClaim) {
+TEST_P(OldDiskTest, LateProofFromADecisionStopsTheNode) {
   update_without_manager();
   serve_old_disks_before_the_witness_returns();
-  world_.run_for(10s);
-  EXPECT_TRUE(get_node_status().is_available);
-  EXPECT_NE(get_node_status().claimed_lost_lsn, 0);
+  expect_wait_reason("durable updates are lost");
 }
 
 TEST_P(OldDiskTest, ProofOfAClientStopsTheNodePermanently) {

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "node/serving/forced_vote_migration.h"
 #include "protocol/backoff.h"
-#include "protocol/data_loss.h"
 
 namespace minitx {
 namespace {
@@ -35,21 +35,6 @@ Duration get_arrival_timeout(const Request& request) {
 // Returns when all the prepares of the attempt should have arrived at their participants.
 TimePoint get_arrival_deadline(const Request& vote) {
   return vote.stage_time + get_arrival_timeout(vote);
-}
-
-// `decision` has an answer of each of `participants`, for which has_accepted_loss holds.
-bool may_commit_after_loss(const ParticipantList& participants, const Decision& decision,
-                           const FailureLog& failure_log) {
-  if (std::ranges::count(decision.votes, Lsn{0}, &VoteSummary::lsn) != 0 ||
-      !is_rule_enabled(SafetyRule::kVotesOfIntactMajority)) {
-    return false;
-  }
-  return !is_rule_enabled(SafetyRule::kAcceptedRevocations) ||
-         std::ranges::none_of(participants, [&](const ParticipantToken& participant) {
-           return failure_log.get_accepted_ballot(participant.node_id,
-                                                  AcceptanceScope::kRevocations) >
-                  get_lsn_ballot(participant.token);
-         });
 }
 
 }  // namespace
@@ -145,7 +130,9 @@ void Resolver::abort_lost_votes() {
     }
   }
   for (const auto& [attempt_id, resolution] : resolutions_) {
-    if (may_have_lost_revocation(resolution->vote)) start_sealing(*resolution);
+    if (predates_forced_recovery(resolution->vote, context_.state.get_failure_log())) {
+      start_sealing(*resolution);
+    }
   }
 }
 
@@ -300,18 +287,16 @@ void Resolver::handle_reply(NodeId node_id, const Reply& reply) {
   const bool is_polling = resolution.mode == QueryMode::kPoll;
   const bool is_final = reply.verdict == Verdict::kCommitted;
   const FailureLog& failure_log = context_.state.get_failure_log();
-  const bool is_after_loss = !is_final && may_have_lost_revocation(resolution.vote);
-  // With equal epochs, the sender has the same entries (S9), and so decides by the same rule.
-  const bool counts = is_after_loss ? reply.verdict == Verdict::kUnknown &&
-                                          reply.failure_epoch == failure_log.get_epoch()
-                                    : is_final || reply.verdict == Verdict::kSealed ||
-                                          (reply.verdict == Verdict::kYes && is_polling);
+  const bool is_forced = !is_final && predates_forced_recovery(resolution.vote, failure_log);
+  const bool counts = is_forced ? is_current_unknown_verdict(reply, failure_log)
+                                : is_final || reply.verdict == Verdict::kSealed ||
+                                      (reply.verdict == Verdict::kYes && is_polling);
   if (!index || !counts || !add_to_tally(resolution, *index, reply) ||
       !resolution.tally.is_complete()) {
     return;
   }
-  if (is_after_loss && !may_commit_after_loss(resolution.vote.prepare.participants,
-                                              resolution.tally.get_decision(), failure_log)) {
+  if (is_forced &&
+      !may_commit_forced_vote(resolution.vote, resolution.tally.get_decision(), failure_log)) {
     return finish_resolution(resolution, Decision{.attempt_id = reply.attempt_id});
   }
   if (is_polling && !is_final && resolution.vote.prepare.is_update) {
@@ -347,7 +332,7 @@ bool Resolver::handle_decision(InboundConnection& connection, Decision& decision
     abort_request(*request);
     return true;
   }
-  if (decision.is_commit && may_have_lost_revocation(*request)) {
+  if (decision.is_commit && predates_forced_recovery(*request, context_.state.get_failure_log())) {
     resolve_orphan(decision.attempt_id);
     return true;
   }
@@ -400,11 +385,6 @@ bool Resolver::handle_query(InboundConnection& connection, const Query& query) {
   return true;
 }
 
-bool Resolver::may_have_lost_revocation(const Request& vote) const {
-  return vote.prepare.is_update &&
-         has_accepted_loss(vote.prepare.participants, context_.state.get_failure_log());
-}
-
 // While the attempt blocks nobody, its prepare may take any time on a connection that delivers
 // input.
 bool Resolver::may_await_prepare(const Query& query) const {
@@ -443,15 +423,13 @@ bool Resolver::may_keep_waiting(const Request& request, const Query& query) cons
 
 void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {
   if (mode == QueryMode::kSeal && is_rule_enabled(SafetyRule::kVoteSealing)) vote.is_sealed = true;
-  Verdict verdict = vote.is_sealed || mode == QueryMode::kSeal ? Verdict::kSealed : Verdict::kYes;
-  if (may_have_lost_revocation(vote)) {
-    vote.is_sealed = true;
-    verdict = mode == QueryMode::kRevoke ? Verdict::kWaiting : Verdict::kUnknown;
-  }
+  const Verdict verdict =
+      vote.is_sealed || mode == QueryMode::kSeal ? Verdict::kSealed : Verdict::kYes;
   auto reply = replies_.create_reply(vote.get_id(), verdict);
   fill_vote_reply(vote, context_.node_id, mode == QueryMode::kRevoke, *reply);
-  if (verdict == Verdict::kUnknown) {
-    reply->failure_epoch = context_.state.get_failure_log().get_epoch();
+  if (predates_forced_recovery(vote, context_.state.get_failure_log())) {
+    vote.is_sealed = true;
+    set_unknown_verdict(context_.node_id, context_.state.get_failure_log(), *reply);
   }
   replies_.send_reply(token, std::move(reply));
 }
@@ -470,14 +448,14 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
     reply->data = outcome->reads;
     // The votes no longer imply the commit, so it must not be lost once another node has followed
     // it.
-    for (const VoteSummary& vote : reply->votes) {
-      if (may_have_lost_attempt(failure_log, vote.node_id, vote.lsn)) {
-        condition.persisted_lsn = outcome->commit_lsn;
-      }
+    if (predates_forced_recovery(reply->votes, failure_log)) {
+      condition.persisted_lsn = outcome->commit_lsn;
     }
     if (has_logged_votes(*reply)) {
       // The commit no longer lists its persisted points.
-      writer_.merge_unpersisted_watermarks(reply->watermarks);
+      if (is_rule_enabled(SafetyRule::kSharedPoints)) {
+        writer_.merge_unpersisted_watermarks(reply->watermarks);
+      }
       for (const VoteSummary& vote : reply->votes) {
         merge_watermark(context_.prove_watermark(vote.node_id), reply->watermarks);
       }
@@ -491,11 +469,8 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
   } else if (connection.is_client() &&
              outcomes.may_have_expired(attempt_id.client_id, query.token)) {
     reply->verdict = Verdict::kUnknown;
-  } else if (!connection.is_client() &&
-             may_have_lost_attempt(failure_log, context_.node_id, query.token)) {
-    reply->verdict = Verdict::kUnknown;
-    reply->votes.push_back({context_.node_id});
-    reply->failure_epoch = failure_log.get_epoch();
+  } else if (predates_forced_recovery(context_.node_id, query.token, failure_log)) {
+    set_unknown_verdict(context_.node_id, failure_log, *reply);
   } else if (may_await_prepare(query)) {
     reply->verdict = Verdict::kWaiting;
   } else {

@@ -16,10 +16,6 @@ namespace minitx {
 // While that connection is open, the resolver polls first and seals only if all voted yes, so that
 // the coordinator can still revoke when one participant is frozen.
 //
-// A forced recovery of any participant may have lost a vote, a revocation or a commit. A node that
-// knows of it takes no commit decision, and commits only if a participant reports its own commit.
-// It aborts once all the others have answered kUnknown, by which they promise the same.
-//
 // Only the Resolver closes votes. It calls the Executor, which never calls it.
 class Resolver {
  public:
@@ -39,8 +35,8 @@ class Resolver {
   void handle_log_progress();
 
   void handle_vote_event(const VoteEvent& event);
-  // Aborts the votes that have a lost point, and restarts the tallies that a forced recovery has
-  // invalidated.
+  // Aborts the votes that have a lost point, and restarts the tallies of those that predate a
+  // forced recovery.
   void abort_lost_votes();
 
  private:
@@ -84,7 +80,6 @@ class Resolver {
 
   void answer_for_vote(Token token, Request& vote, QueryMode mode);
   void answer_for_outcome(InboundConnection& connection, const Query& query);
-  bool may_have_lost_revocation(const Request& vote) const;
   bool may_await_prepare(const Query& query) const;
   bool may_keep_waiting(const Request& request, const Query& query) const;
 

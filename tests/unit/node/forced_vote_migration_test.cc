@@ -1,4 +1,4 @@
-// After the forced recovery of one participant, the others still reach one decision.
+// After release 0.4.0 has forced one participant, the others still reach one decision.
 #include <gtest/gtest.h>
 
 #include "unit/node/scripted_cluster.h"
