@@ -141,14 +141,13 @@ def main() -> None:
     parser.add_argument("--trials", type=int, default=3)
     parser.add_argument("--rate", type=int, default=5000, help="updates per second")
     parser.add_argument("--workload", choices=["fs", "kv"], default="fs")
-    parser.add_argument("--lease-duration", default="0s")
     parser.add_argument("--no-proxies", action="store_true", help="use direct connections")
     arguments = parser.parse_args()
     if unknown_faults := set(arguments.faults) - set(ALL_FAULTS):
         parser.error(f"unknown faults: {sorted(unknown_faults)}")
 
     print(*(f"{name:>16}" for name in COLUMNS.split()))
-    settings = {"checkpoint_log_bytes": "128MiB", "lease_duration": arguments.lease_duration}
+    settings = {"checkpoint_log_bytes": "128MiB"}
     for fault in arguments.faults or ALL_FAULTS:
         use_fault_disks = fault in DISK_FAULTS
         options = ClusterOptions(

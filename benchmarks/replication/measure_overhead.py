@@ -95,17 +95,11 @@ def measure_reads(cluster_file: Path) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--lease-duration", default="0s")
-    lease_duration = parser.parse_args().lease_duration
+    argparse.ArgumentParser(description=__doc__).parse_args()
     with tempfile.TemporaryDirectory() as directory:
         cluster_file = Path(directory, "cluster.toml")
         try:
             run_minitx("up", "--dir", directory, "--nodes", 1, "--replicas", 3)
-            run_minitx("down", "--dir", directory)
-            setting = f'\n[settings]\nlease_duration = "{lease_duration}"\n'
-            cluster_file.write_text(cluster_file.read_text().replace("\n[settings]\n", setting))
-            run_minitx("up", "--dir", directory)
             measure_idle(cluster_file)
             for name, options in LOADS.items():
                 measure_updates(cluster_file, name, options)

@@ -22,8 +22,8 @@ def test_config_names_the_line_of_an_error(tmp_path):
 CLUSTER_COMMANDS = [
     "up", "down", "format", "status", "config", "manager", "node --node 0", "read 0 0 1",
     "write 0 0 a", "exec 'read 0 0 1'", "load 0 0 /dev/null", "add-nodes --nodes 1",
-    "enlarge --size 1GiB", "replace --host a --with b", "force-recovery --node 0", "top",
-    "add-managers",
+    "enlarge --size 1GiB", "replace --host a --with b", "top",
+    "add-managers", "resume --without a --disks-destroyed",
     "exporter", "backup --output unused", "fs check", "fs format", "fs mount .", "bench kv",
     "bench fs", "bench hot", "bench populate --fill 0.5",
 ]

@@ -145,8 +145,7 @@ class ClusterFileParser {
     if (!value.is_string()) fail(value, fmt::format("{} must be a duration, such as \"10s\"", key));
     const StatusOr<Duration> duration = parse_duration(get_string(table, key));
     check(value, key, duration.status());
-    if (*duration < kMinDurationSetting &&
-        !(*duration == Duration::zero() && key == "lease_duration")) {
+    if (*duration < kMinDurationSetting) {
       fail(value, fmt::format("{}={} is below the minimum of {}", key, format_duration(*duration),
                               format_duration(kMinDurationSetting)));
     }
@@ -191,6 +190,11 @@ class ClusterFileParser {
   }
 
   static Settings parse_settings(const toml::node& value) {
+    if (const toml::node* lease = value.at_path("lease_duration").node()) {
+      fail(*lease,
+           "lease_duration no longer exists, because a majority confirms every read; remove this "
+           "line");
+    }
     Settings settings;
     std::vector<std::string_view> keys;
     visit_settings(settings, [&](std::string_view key, const auto&) { keys.push_back(key); });

@@ -61,6 +61,8 @@ TEST(ClusterFileTest, ErrorsNameTheLineAndTheValue) {
   EXPECT_THAT(get_error("version = 1", "version = 2"), HasSubstr(":1: unsupported version"));
   EXPECT_THAT(get_error("f000", "x000"), HasSubstr(":2: invalid cluster_id \"x000"));
   EXPECT_THAT(get_error("client_expiry", "expiry"), HasSubstr(":5: unknown key \"expiry\""));
+  EXPECT_THAT(get_error("client_expiry", "lease_duration"),
+              HasSubstr(":5: lease_duration no longer exists"));
   EXPECT_THAT(get_error("\"90s\"", "90"), HasSubstr(":5: client_expiry must be a duration"));
   EXPECT_THAT(get_error("client_expiry = \"90s\"", "max_requests_per_pass = 0"),
               HasSubstr(":5: max_requests_per_pass=0 is below the minimum of 1"));
