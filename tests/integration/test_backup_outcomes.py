@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import pytest
 from local_cluster import LocalCluster, run_minitx, wait_until
+from salvaged_clusters import describe_sources, salvage_cluster, start_from_backup
 
 import minitx
 
@@ -148,9 +149,56 @@ def test_restore_omits_the_updates_that_were_aborted_after_the_cut(
     assert "its open votes differ" in run_minitx("inspect", directory, check=False).stderr
 
 
-def test_backup_without_outcomes_omits_and_reports_its_undecided_updates(
-    revoked_backup, allocate_cluster, tmp_path
-):
+def list_undecided_indexes(report):
+    attempts = [attempt for attempt in report["attempts"] if attempt["kind"] == "undecided"]
+    return {attempt["ranges"][0]["offset"] for attempt in attempts}
+
+
+def read_restored_indexes(backup_directory, cluster):
+    start_from_backup(backup_directory, cluster)
+    return read_applied_indexes(cluster)
+
+
+def salvage_backup(backup_directory, cluster, *options):
+    """Returns the indexes of the applied updates, and of the updates that are undecided."""
+    output_directory = cluster.directory / "converted"
+    sources = describe_sources([backup_directory])
+    result = run_minitx("salvage", "--from", backup_directory, "--output", output_directory,
+                        "--json", *options)
+    assert describe_sources([backup_directory]) == sources
+    undecided_indexes = list_undecided_indexes(json.loads(result.stdout))
+    return read_restored_indexes(output_directory, cluster), undecided_indexes
+
+
+def test_salvage_of_a_backup_equals_its_restore(revoked_backup, allocate_cluster):
+    expected_indexes = read_restored_indexes(revoked_backup.directory, allocate_cluster())
+    assert salvage_backup(revoked_backup.directory, allocate_cluster()) == (expected_indexes, set())
+
+
+def test_backup_without_outcomes_keeps_every_committed_update(start_cluster, allocate_cluster):
+    source = start_cluster(node_count=2, replica_count=1)
+    directory, old_format_directory = source.directory / "backup", source.directory / "old-format"
+
+    def take_backup_with_undecided_commit():
+        for path in [directory, old_format_directory]:
+            shutil.rmtree(path, ignore_errors=True)
+        source.run("backup", "--output", directory)
+        remove_vote_outcomes(shutil.copytree(directory, old_format_directory))
+        first, second = (node["open_votes"] for node in load_catalog(directory)["nodes"])
+        aborted_count = sum(not vote["is_committed"] and vote in second for vote in first)
+        report = json.loads(run_minitx("inspect", old_format_directory, "--json").stdout)
+        return report["undecided_update_count"] > aborted_count
+
+    with RevokingWorkload(source):
+        wait_until(take_backup_with_undecided_commit, "a cut before a commit", timeout=120)
+    expected_indexes = read_restored_indexes(directory, allocate_cluster())
+    applied_indexes, undecided_indexes = salvage_backup(
+        old_format_directory, allocate_cluster(), "--accept-data-loss"
+    )
+    assert expected_indexes <= applied_indexes <= expected_indexes | undecided_indexes
+
+
+def test_backup_with_undecided_updates_needs_a_salvage(revoked_backup, allocate_cluster, tmp_path):
     directory, _, _, aborted_indexes = revoked_backup
     remove_vote_outcomes(directory)
     undecided_count = json.loads(run_minitx("inspect", directory, "--json").stdout)[
@@ -159,9 +207,17 @@ def test_backup_without_outcomes_omits_and_reports_its_undecided_updates(
     assert undecided_count > 0
     cluster = allocate_cluster()
     restore = ("restore", "--from", directory, "--dir", cluster.directory)
-    assert f"omits {undecided_count} update" in run_minitx(*restore, "--replicas", 1).stderr
-    cluster.start()
-    assert read_applied_indexes(cluster) & aborted_indexes == set()
+    result = run_minitx(*restore, "--replicas", 1, check=False)
+    assert result.returncode == 1 and not cluster.directory.exists()
+    assert f"of {undecided_count} update" in result.stderr and "minitx salvage" in result.stderr
+
+    result = run_minitx("salvage", "--from", directory, "--output", cluster.directory, check=False)
+    assert result.returncode == 1 and "--accept-data-loss" in result.stderr
+    assert result.stdout.count("is undecided") == undecided_count
+    applied_indexes, undecided_indexes = salvage_backup(
+        directory, cluster, "--accept-data-loss", "--abort-undecided"
+    )
+    assert applied_indexes & aborted_indexes == set() and undecided_indexes & aborted_indexes
 
     # One node's votes cannot be decided without the other node's log.
     cluster.stop()
@@ -171,8 +227,9 @@ def test_backup_without_outcomes_omits_and_reports_its_undecided_updates(
     assert "needs the directories of all its nodes" in error
 
 
-def test_forced_recovery_from_old_disks_commits_no_aborted_update(revoked_backup):
-    directory, cluster, _, aborted_indexes = revoked_backup
+@pytest.mark.parametrize("aborts", [True, False], ids=["abort-undecided", "default"])
+def test_salvage_of_old_disks_hides_no_aborted_update(revoked_backup, allocate_cluster, aborts):
+    directory, cluster, durable_indexes, aborted_indexes = revoked_backup
     # The new ballots prove to the manager that the disks below are old.
     cluster.start()
     cluster.stop()
@@ -187,8 +244,14 @@ def test_forced_recovery_from_old_disks_commits_no_aborted_update(revoked_backup
             lambda: cluster.get_status()["nodes"][node_id]["needs_operator"],
             f"node_id={node_id} to wait for an operator",
         )
-        cluster.run("force-recovery", "--node", node_id, "--accept-data-loss")
-    assert read_applied_indexes(cluster) & aborted_indexes == set()
+    result = cluster.run("resume", "--without", "127.0.0.1", "--disks-destroyed", check=False)
+    assert result.returncode == 1
+    target = allocate_cluster()
+    report = salvage_cluster(cluster, target, *["--abort-undecided"] * aborts)
+    applied_indexes = read_applied_indexes(target)
+    assert durable_indexes <= applied_indexes
+    allowed_indexes = set() if aborts else list_undecided_indexes(report)
+    assert applied_indexes & aborted_indexes <= allowed_indexes
 
 
 def test_backup_of_a_restored_cluster_has_no_aborted_update(revoked_backup, allocate_cluster):

@@ -15,6 +15,7 @@ from released_data import (
     ABORTED_OFFSET, ARCHIVE_DIRECTORY, COMMITTED_OFFSET, WORK_DIRECTORY, describe_files,
     describe_nodes,
 )
+from salvaged_clusters import list_incomplete_nodes, salvage_cluster, start_from_backup
 
 
 @pytest.fixture(params=sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
@@ -110,6 +111,29 @@ def test_forced_cluster_resolves_its_open_votes_as_its_release(allocate_cluster,
         for delta in [1, -1]:
             cluster.run("exec", f"add 0 0 {delta}", f"add 1 0 {delta}")
         cluster.stop("--kill")
+
+
+def test_killed_cluster_is_salvaged_whole(released_cluster, allocate_cluster):
+    target = allocate_cluster()
+    assert salvage_cluster(released_cluster, target)["is_lossless"]
+    assert describe_nodes(target) == load_expected_state(released_cluster.directory)["nodes"]
+    assert target.run_json("fs", "check")["consistent"]
+
+
+def test_backup_is_salvaged_whole(released_directory, allocate_cluster):
+    backup_directory, target = released_directory / "backup", allocate_cluster()
+    run_minitx("salvage", "--from", backup_directory, "--output", released_directory / "salvaged")
+    start_from_backup(released_directory / "salvaged", target)
+    assert describe_nodes(target) == load_expected_state(backup_directory)["nodes"]
+
+
+def test_salvage_of_a_forced_cluster_doubts_only_its_open_votes(allocate_cluster, replica_count):
+    cluster = extract_cluster(FORCED_ARCHIVE, replica_count, allocate_cluster())
+    target = allocate_cluster()
+    report = salvage_cluster(cluster, target, *["--abort-undecided"] * (replica_count == 3))
+    assert list_incomplete_nodes(report) == []
+    assert {attempt["kind"] for attempt in report["attempts"]} == {"undecided"}
+    assert describe_nodes(target) == load_expected_state(cluster.directory)["nodes"]
 
 
 def test_diverged_failure_logs_merge(allocate_cluster, replica_count):

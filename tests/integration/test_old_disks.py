@@ -7,6 +7,8 @@ import time
 import minitx
 import pytest
 from local_cluster import MINITX, wait_until
+from salvaged_clusters import list_incomplete_nodes, salvage_cluster
+from witness_wait import start_without_peer
 
 WRITE_COUNT = 20
 
@@ -114,7 +116,7 @@ def expect_waiting_node(cluster, reason="the data directory is old"):
     status = cluster.get_status()
     assert not status["healthy"] and not status["nodes"][0]["available"]
     problem = next(problem for problem in status["problems"] if problem["subject"] == "node 0")
-    assert reason in problem["cause"] and "force-recovery --node 0" in problem["next_step"]
+    assert reason in problem["cause"] and "minitx salvage" in problem["next_step"]
     result = cluster.run("read", 0, 0, 8, "--timeout", "300ms", check=False)
     assert result.returncode == 1 and result.stdout == ""
 
@@ -126,8 +128,15 @@ def expect_recovery_on_current_copy(cluster):
     assert read_counter_as_new_client(cluster, 0) == 1 + WRITE_COUNT
 
 
-def force_recovery(cluster):
-    cluster.run("force-recovery", "--node", 0, "--accept-data-loss")
+def salvage_old_copy(cluster, target):
+    """Asserts that the cluster cannot resume, and returns `target`, which serves the old bytes."""
+    result = cluster.run("resume", "--without", "127.0.0.1", "--disks-destroyed", check=False)
+    assert result.returncode == 1 and "minitx salvage" in result.stdout + result.stderr
+    report = salvage_cluster(cluster, target, replica_count=len(cluster.get_replicas(0)))
+    assert 0 in list_incomplete_nodes(report)
+    target.wait_until_healthy()
+    assert read_counter_as_new_client(target, 0) == 1
+    return target
 
 
 def test_manager_stores_persisted_lsns_while_replicas_run(cluster):
@@ -179,33 +188,24 @@ def test_log_of_restarted_peer_exposes_old_disks(cluster, replica_count):
     expect_recovery_on_current_copy(cluster)
 
 
-def test_returning_peer_stops_node_until_recovery_is_forced(cluster):
+def test_returning_peer_stops_node_until_it_is_salvaged(cluster, allocate_cluster):
     write_both_nodes_without_manager(cluster)
     wait_until_peer_has_asked_node(cluster)
     cluster.stop("--kill")
     replace_with_old_copy(cluster)
-    # Node 1 runs on blank directories until node 0 serves.
-    copy_directories(cluster, "witness", "node-1-?")
-    for directory in cluster.directory.glob("node-1-?"):
-        shutil.rmtree(directory)
     cluster.start("--manager", 0)
-    cluster.run("format", "--node", 1, "--lost")
-    start_processes(cluster)
-    wait_until(lambda: cluster.get_status()["nodes"][0]["available"], "node 0")
-    cluster.stop("--kill", "--node", 1)
-    restore_directories(cluster, "witness")
+    start_without_peer(cluster)
     start_processes(cluster)
     expect_waiting_node(cluster, "durable updates are lost")
-    force_recovery(cluster)
-    cluster.wait_until_healthy()
-    # The acceptance outlasts every process.
+    cluster = salvage_old_copy(cluster, allocate_cluster())
+    # No evidence of the loss returns with a restart.
     cluster.stop("--kill")
     cluster.start()
     cluster.wait_until_healthy()
     assert read_counter_as_new_client(cluster, 0) == 1
 
 
-def test_forced_recovery_overrides_manager_peer_and_client(cluster):
+def test_salvage_overrides_manager_and_peer_and_fences_the_client(cluster, allocate_cluster):
     with minitx.connect(cluster.cluster_file) as client:
         session = client.create_session()
         increment_counters(session, 0, 1)
@@ -213,12 +213,13 @@ def test_forced_recovery_overrides_manager_peer_and_client(cluster):
         replace_with_old_copy(cluster)
         start_processes(cluster)
         expect_waiting_node(cluster)
-        force_recovery(cluster)
-        assert read_counter(session, 0) == 1
-    cluster.wait_until_healthy()
+        target = salvage_old_copy(cluster, allocate_cluster())
+        with pytest.raises(minitx.AbortedError):
+            session.execute(minitx.Minitransaction().read(0, 0, 8), timeout=0.3)
+    assert read_counter_as_new_client(target, 1) == 1 + WRITE_COUNT
 
 
-def test_client_that_has_seen_more_gets_an_error_and_stops_the_node(cluster):
+def test_client_that_has_seen_more_gets_an_error_and_stops_the_node(cluster, allocate_cluster):
     with connect_without_manager(cluster) as client:
         session = client.create_session()
         increment_counters(session, 0)
@@ -229,16 +230,12 @@ def test_client_that_has_seen_more_gets_an_error_and_stops_the_node(cluster):
             minitx.Minitransaction().compare(0, 0, bytes(8)),
             minitx.Minitransaction().add(0, 0, 1).add(1, 0, 1),
         ):
-            with pytest.raises(minitx.DataLossError, match="force-recovery --node 0"):
+            with pytest.raises(minitx.DataLossError, match="minitx salvage"):
                 client.create_session().execute(transaction, timeout=30)
         assert read_counter(session, 1) == 1
 
         expect_waiting_node(cluster, "durable updates are lost")
-
-        force_recovery(cluster)
-        cluster.wait_until_healthy()
-        wait_until(lambda: is_readable(session), "the end of the client's errors")
-        assert read_counter(session, 0) == 1
+        salvage_old_copy(cluster, allocate_cluster())
 
 
 def test_running_command_reports_the_loss(cluster):
@@ -259,7 +256,9 @@ def test_running_command_reports_the_loss(cluster):
 
 
 @pytest.mark.parametrize("is_loss_in_first_ballot", [True, False])
-def test_client_detects_a_reverted_cluster_that_reuses_a_ballot(cluster, is_loss_in_first_ballot):
+def test_client_detects_a_reverted_cluster_that_reuses_a_ballot(
+    cluster, allocate_cluster, is_loss_in_first_ballot
+):
     """Otherwise the copy is taken at the end of the first ballot, so the failure entries match."""
     with minitx.connect(cluster.cluster_file) as client:
         session = client.create_session()
@@ -277,16 +276,7 @@ def test_client_detects_a_reverted_cluster_that_reuses_a_ballot(cluster, is_loss
         with pytest.raises(minitx.DataLossError):
             read_counter(session, 0)
         expect_waiting_node(cluster, "durable updates are lost")
-        force_recovery(cluster)
-        assert read_counter_as_new_client(cluster, 0) == 1
-
-
-def is_readable(session):
-    try:
-        read_counter(session, 0)
-    except minitx.DataLossError:
-        return False
-    return True
+        salvage_old_copy(cluster, allocate_cluster())
 
 
 def test_old_majority_waits_for_the_current_replica(start_cluster):
@@ -332,13 +322,12 @@ def test_client_that_has_only_failed_a_compare_gets_an_error(cluster):
             read_counter(session, 0)
 
 
-def test_accepted_loss_outlasts_the_loss_of_the_manager_state(cluster):
+def test_salvaged_cluster_outlasts_the_loss_of_the_manager_state(cluster, allocate_cluster):
     write_both_nodes_without_manager(cluster)
     replace_with_old_copy(cluster)
     start_processes(cluster)
     expect_waiting_node(cluster)
-    force_recovery(cluster)
-    cluster.wait_until_healthy()
+    cluster = salvage_old_copy(cluster, allocate_cluster())
     cluster.stop("--kill")
     shutil.rmtree(cluster.directory / "manager-0")
     cluster.start()
@@ -346,13 +335,14 @@ def test_accepted_loss_outlasts_the_loss_of_the_manager_state(cluster):
     assert read_counter_as_new_client(cluster, 0) == 1
 
 
-def test_second_revert_is_not_covered_by_an_earlier_forced_recovery(cluster):
+def test_second_revert_is_not_covered_by_an_earlier_salvage(cluster, allocate_cluster):
     write_both_nodes_without_manager(cluster)
     replace_with_old_copy(cluster)
     start_processes(cluster)
     expect_waiting_node(cluster)
-    force_recovery(cluster)
-    cluster.wait_until_healthy()
+    cluster = salvage_old_copy(cluster, allocate_cluster())
+    wait_until(lambda: is_synced(cluster), "the syncs of node 0")
+    copy_directories(cluster, "old", "node-0-?")
     write_both_nodes_without_manager(cluster)
     cluster.stop("--kill", "--node", 0)
     restore_directories(cluster, "old")

@@ -75,20 +75,23 @@ def waiting_cluster(start_cluster):
     cluster.start("--manager", 0)
     cluster.start("--replica", 0)
     cluster.start("--replica", 1)
-    wait_until(lambda: cluster.get_status()["nodes"][0]["needs_operator"], "the node to wait")
+    wait_until(lambda: cluster.get_status()["nodes"][0]["resume_addresses"], "the node to wait")
     return cluster
 
 
-def test_recovery_can_be_forced(waiting_cluster):
+def test_resume_ends_the_wait(waiting_cluster):
     cluster = waiting_cluster
+    address = cluster.get_replicas(0)[2]["address"]
     node_problem = cluster.get_status()["problems"][0]
-    assert cluster.get_replicas(0)[2]["address"] in node_problem["cause"]
-    assert "minitx force-recovery --node 0" in node_problem["next_step"]
-    assert cluster.run("force-recovery", "--node", 0, check=False).returncode == 2
-    cluster.run("force-recovery", "--node", 0, "--accept-data-loss")
+    assert address in node_problem["cause"]
+    assert "minitx resume --without" in node_problem["next_step"]
+    assert cluster.run("resume", "--without", address, check=False).returncode == 2
+    cluster.run("resume", "--without", address, "--disks-destroyed")
     assert read_value(cluster) == "new"
 
 
-def test_replacing_the_missing_replica_ends_the_wait(waiting_cluster):
+def test_missing_replica_is_replaced_after_resume(waiting_cluster):
+    address = waiting_cluster.get_replicas(0)[2]["address"]
+    waiting_cluster.run("resume", "--without", address, "--disks-destroyed")
     waiting_cluster.run("replace", "--node", 0, "--replica", 2, "--with", "127.0.0.2")
     assert read_value(waiting_cluster) == "new"

@@ -1,8 +1,13 @@
 #include "backup/blocking_writer.h"
 
 #include "base/errors.h"
+#include "runtime/event_loop.h"
 
 namespace minitx {
+
+WaitFunction make_wait_function(EventLoop& loop) {
+  return [&loop](absl::FunctionRef<bool()> is_done) { loop.run_until(is_done); };
+}
 
 void BlockingWriter::begin_file(const std::string& name) {
   file_offset_ = 0;
@@ -18,6 +23,7 @@ Status BlockingWriter::append_buffer(AlignedBuffer& buffer) {
     file_->write(offset, buffer_.get_view(), std::move(callback));
   });
   file_offset_ += buffer_.get_size();
+  if (count_bytes_) count_bytes_(buffer_.get_size());
   return {};
 }
 

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "backup/parallel_jobs.h"
 #include "storage/mirrored_file.h"
 
 namespace minitx {
@@ -11,12 +12,18 @@ namespace minitx {
 // Runs the events of a scheduler until `is_done` returns true.
 using WaitFunction = std::function<void(absl::FunctionRef<bool()> is_done)>;
 
+class EventLoop;
+WaitFunction make_wait_function(EventLoop& loop);
+
 // After an error, only the destructor may be called.
 class BlockingWriter final : private FailureOnlyStorageHandler {
  public:
-  // `scheduler` and `disk` must outlive the writer.
-  BlockingWriter(Scheduler& scheduler, Disk& disk, WaitFunction wait_until)
-      : context_{{}, disk, scheduler, *this}, wait_until_(std::move(wait_until)) {}
+  // `scheduler` and `disk` must outlive the writer. `count_bytes` gets the size of each buffer.
+  BlockingWriter(Scheduler& scheduler, Disk& disk, WaitFunction wait_until,
+                 ByteCounter count_bytes = nullptr)
+      : context_{{}, disk, scheduler, *this},
+        wait_until_(std::move(wait_until)),
+        count_bytes_(std::move(count_bytes)) {}
 
   // These write one file at a time, from its start.
   void begin_file(const std::string& name);
@@ -24,6 +31,7 @@ class BlockingWriter final : private FailureOnlyStorageHandler {
   // caller gets an empty buffer back, and fills it meanwhile.
   Status append_buffer(AlignedBuffer& buffer);
   uint64_t get_file_offset() const { return file_offset_; }
+  void set_file_offset(uint64_t offset) { file_offset_ = offset; }
   // Makes the file and its name durable.
   Status finish_file();
 
@@ -39,6 +47,7 @@ class BlockingWriter final : private FailureOnlyStorageHandler {
 
   StorageContext context_;
   WaitFunction wait_until_;
+  ByteCounter count_bytes_;
   Status failure_;
   bool is_done_ = false;
   uint64_t file_offset_ = 0;

@@ -32,4 +32,19 @@ Status run_parallel_jobs(size_t job_count, absl::FunctionRef<Status(size_t)> run
   return failure;
 }
 
+Status run_parallel_jobs(size_t job_count, const ProgressCallbacks& progress,
+                         absl::FunctionRef<Status(size_t, const ByteCounter&)> run_job) {
+  std::mutex mutex;
+  const ByteCounter count_bytes = [&](uint64_t byte_count) {
+    const std::scoped_lock lock(mutex);
+    progress.count_bytes(byte_count);
+  };
+  return run_parallel_jobs(job_count, [&](size_t index) {
+    Status status = run_job(index, count_bytes);
+    const std::scoped_lock lock(mutex);
+    if (status.ok()) progress.count_job();
+    return status;
+  });
+}
+
 }  // namespace minitx

@@ -1,10 +1,11 @@
 #include "backup/restore.h"
 
 #include <algorithm>
+#include <deque>
 #include <filesystem>
-#include <fstream>
-#include <mutex>
 
+#include "backup/blocking_writer.h"
+#include "backup/free_space.h"
 #include "backup/parallel_jobs.h"
 #include "backup/replica_initializer.h"
 #include "base/errors.h"
@@ -18,104 +19,86 @@ namespace {
 
 constexpr uint64_t kCopyBytes = uint64_t{4} << 20;
 
-// Copies the files of one directory.
-class DirectoryCopier final : private FailureOnlyStorageHandler {
- public:
-  DirectoryCopier(EventLoop& loop, Disk& disk)
-      : loop_(loop), context_{{}, disk, loop, *this}, queue_(context_) {}
-
-  // The metadata is copied last, so no cluster accepts an interrupted copy.
-  Status copy_directory(const std::string& source_directory) {
-    for (const bool copies_metadata : {false, true}) {
-      for (const auto& entry : std::filesystem::directory_iterator(source_directory)) {
-        if (entry.path().filename().native().starts_with(kMetadataName) == copies_metadata) {
-          MINITX_RETURN_IF_ERROR(copy_file(entry.path()));
-        }
-      }
-      queue_.push_directory_sync();
-      MINITX_RETURN_IF_ERROR(drain_queue());
-    }
+Status check_empty_directory(const ClusterProcess& process) {
+  if (!std::filesystem::exists(process.data_directory) ||
+      std::ranges::none_of(std::filesystem::directory_iterator(process.data_directory),
+                           [](const auto& entry) { return entry.is_regular_file(); })) {
     return {};
   }
+  return make_error(StatusCode::kFailedPrecondition, "the data directory of {} is not empty: {}",
+                    process.get_name(), process.data_directory);
+}
 
-  Status store_source(const RestoreSource& source) {
-    source_file_.emplace(context_, kRestoreSourceName, MirroredValue());
-    source_file_->store(encode(source));
-    source_file_->wait_until_durable([this] { is_done_ = true; });
-    return wait_until_done();
-  }
-
- private:
-  void handle_storage_failure(const Status& failure) override { failure_ = failure; }
-
-  // The source is not opened as a Disk, whose lock would exclude the node's other replicas.
-  Status copy_file(const std::filesystem::path& path) {
-    std::ifstream source(path, std::ios::binary);
-    queue_.push_create(path.filename(), file_);
-    for (uint64_t offset = 0, size = std::filesystem::file_size(path); offset < size;) {
-      const std::span<char> data = buffer_.reset(std::min(kCopyBytes, size - offset));
-      if (!source.read(data.data(), static_cast<std::streamsize>(data.size()))) {
-        return make_system_error("read", path.native());
-      }
-      buffer_.pad_to_block();
-      queue_.push([this, offset](DiskCallback callback) {
-        file_->write(offset, buffer_.get_view(), std::move(callback));
-      });
-      MINITX_RETURN_IF_ERROR(drain_queue());
-      offset += data.size();
-    }
-    queue_.push_sync(file_);
-    return {};
-  }
-
-  Status drain_queue() {
-    queue_.push_task([this] { is_done_ = true; });
-    return wait_until_done();
-  }
-
-  // Runs the loop until `is_done_` is set, or an operation has failed.
-  Status wait_until_done() {
-    loop_.run_until([&] { return is_done_ || !failure_.ok() || context_.blocked_queue_count > 0; });
-    if (std::exchange(is_done_, false)) return {};
-    return failure_.ok() ? context_.full_disk_status : failure_;
-  }
-
-  EventLoop& loop_;
-  StorageContext context_;
-  Status failure_;
-  bool is_done_ = false;
-  AlignedBuffer buffer_;
-  std::unique_ptr<File> file_;
-  DiskQueue queue_;
-  std::optional<MirroredFile> source_file_;
-};
-
-Status restore_replica(const std::string& backup_directory, const RestorePlan& plan,
-                       ClusterId cluster_id, const ClusterProcess& replica) {
+// An error leaves files that the next restore reports.
+Status remove_restored_files(const std::string& directory) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, directory, OpenMode::kExisting));
+  return BlockingWriter(*loop, *disk, make_wait_function(*loop)).remove_files();
+}
+
+Status copy_plain_file(Disk& source, const std::string& name, BlockingWriter& writer) {
+  MINITX_ASSIGN_OR_RETURN(const auto file, source.open_file(name, OpenMode::kExisting));
+  const uint64_t size = round_up_to_block(file->get_size());
+  AlignedBuffer buffer;
+  for (uint64_t offset = 0; offset < size; offset += kCopyBytes) {
+    MINITX_RETURN_IF_ERROR(
+        file->read_blocking(offset, buffer.reset(std::min(kCopyBytes, size - offset))));
+    MINITX_RETURN_IF_ERROR(writer.append_buffer(buffer));
+  }
+  return {};
+}
+
+// The copy verifies the checkpoint, which saves a separate pass over nearly the whole backup.
+Status copy_extent_file(Disk& source, BlockingWriter& writer) {
+  MirroredValue stored;
+  MINITX_ASSIGN_OR_RETURN(const Manifest manifest, read_manifest(source, stored));
+  writer.begin_file(kExtentFileName);
+  MINITX_RETURN_IF_ERROR(
+      visit_extent_file(source, manifest, [&](uint64_t file_offset, AlignedBuffer& buffer) {
+        writer.set_file_offset(file_offset);
+        return writer.append_buffer(buffer);
+      }));
+  return writer.finish_file();
+}
+
+Status copy_directory(Disk& source, BlockingWriter& writer) {
+  MINITX_RETURN_IF_ERROR(copy_extent_file(source, writer));
+  MINITX_ASSIGN_OR_RETURN(std::vector<std::string> names, source.list_files());
+  std::erase(names, kExtentFileName);
+  // The metadata is copied last, so no cluster accepts an interrupted copy.
+  std::stable_partition(names.begin(), names.end(),
+                        [](const std::string& name) { return !name.starts_with(kMetadataName); });
+  for (const std::string& name : names) {
+    writer.begin_file(name);
+    MINITX_RETURN_IF_ERROR(copy_plain_file(source, name, writer));
+    MINITX_RETURN_IF_ERROR(writer.finish_file());
+  }
+  return {};
+}
+
+// Sets `is_written` once it has locked the directory and found it empty.
+Status restore_replica(const std::string& backup_directory, const RestorePlan& plan,
+                       ClusterId cluster_id, const ClusterProcess& replica,
+                       const ByteCounter& count_bytes, bool& is_written) {
+  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  MINITX_ASSIGN_OR_RETURN(const auto source,
+                          open_disk(*loop, get_node_directory(backup_directory, *replica.node_id),
+                                    OpenMode::kReadOnly));
   MINITX_ASSIGN_OR_RETURN(const auto disk,
                           open_disk(*loop, replica.data_directory, OpenMode::kCreateIfMissing,
                                     DirectoryOwner::kParent));
-  try {
-    DirectoryCopier copier(*loop, *disk);
-    MINITX_RETURN_IF_ERROR(
-        copier.copy_directory(get_node_directory(backup_directory, *replica.node_id)));
-    MINITX_RETURN_IF_ERROR(copier.store_source({cluster_id, plan.backup_id}));
-  } catch (const std::filesystem::filesystem_error& error) {
-    return {StatusCode::kIoError, error.what()};
-  }
+  MINITX_RETURN_IF_ERROR(check_empty_directory(replica));
+  is_written = true;
+  BlockingWriter writer(*loop, *disk, make_wait_function(*loop), count_bytes);
+  MINITX_RETURN_IF_ERROR(copy_directory(*source, writer));
+  MINITX_RETURN_IF_ERROR(writer.store_mirrored_value(
+      kRestoreSourceName, encode(RestoreSource{cluster_id, plan.backup_id})));
   std::optional<Status> result;
   const ReplicaInitializer initializer(*loop, *disk, {cluster_id, *replica.node_id},
                                        plan.aborted_attempts[*replica.node_id],
                                        [&](const Status& status) { result = status; });
   loop->run_until([&] { return result.has_value(); });
   return *result;
-}
-
-bool has_regular_file(const std::string& directory) {
-  return std::filesystem::exists(directory) &&
-         std::ranges::any_of(std::filesystem::directory_iterator(directory),
-                             [](const auto& entry) { return entry.is_regular_file(); });
 }
 
 }  // namespace
@@ -149,25 +132,30 @@ Status check_restore_target(const Catalog& catalog, const ClusterConfig& config,
     }
   }
   for (const ClusterProcess& process : processes) {
-    if (has_regular_file(process.data_directory)) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "the data directory of {} is not empty: {}", process.get_name(),
-                        process.data_directory);
-    }
+    MINITX_RETURN_IF_ERROR(check_empty_directory(process));
   }
   return {};
 }
 
 Status restore_replicas(const std::string& backup_directory, const RestorePlan& plan,
                         ClusterId cluster_id, std::span<const ClusterProcess> replicas,
-                        const std::function<void()>& on_restored) {
-  std::mutex mutex;
-  return run_parallel_jobs(replicas.size(), [&](size_t index) -> Status {
-    MINITX_RETURN_IF_ERROR(restore_replica(backup_directory, plan, cluster_id, replicas[index]));
-    const std::scoped_lock lock(mutex);
-    on_restored();
-    return {};
-  });
+                        const ProgressCallbacks& progress) {
+  std::vector<SpaceDemand> demands;
+  for (const ClusterProcess& replica : replicas) {
+    demands.push_back({replica.data_directory,
+                       sum_file_sizes(get_node_directory(backup_directory, *replica.node_id))});
+  }
+  MINITX_RETURN_IF_ERROR(check_free_space(demands));
+  std::deque<bool> is_written(replicas.size());
+  Status status = run_parallel_jobs(
+      replicas.size(), progress, [&](size_t index, const ByteCounter& count_bytes) {
+        return restore_replica(backup_directory, plan, cluster_id, replicas[index], count_bytes,
+                               is_written[index]);
+      });
+  for (size_t index = 0; index < replicas.size() && !status.ok(); ++index) {
+    if (is_written[index]) std::ignore = remove_restored_files(replicas[index].data_directory);
+  }
+  return status;
 }
 
 }  // namespace minitx

@@ -1,9 +1,9 @@
 // Creates the data directories of a new cluster from a backup. These functions block.
 #pragma once
 
-#include <functional>
 #include <span>
 
+#include "backup/parallel_jobs.h"
 #include "backup/restore_plan.h"
 #include "config/cluster_process.h"
 
@@ -15,10 +15,10 @@ Status check_restore_target(const Catalog& catalog, const ClusterConfig& config,
                             std::span<const ClusterProcess> processes);
 
 // Durably fills the directory of each of `replicas`. An interrupted one lacks the metadata of
-// `cluster_id`, so its replica treats it as lost. Calls `on_restored`, one call at a time, after
-// each.
+// `cluster_id`, so its replica treats it as lost. The free space is checked first, and the extents
+// during the copy. After an error, the directories are empty again.
 Status restore_replicas(const std::string& backup_directory, const RestorePlan& plan,
                         ClusterId cluster_id, std::span<const ClusterProcess> replicas,
-                        const std::function<void()>& on_restored);
+                        const ProgressCallbacks& progress);
 
 }  // namespace minitx

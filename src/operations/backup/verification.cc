@@ -64,7 +64,7 @@ Status check_cut(const Catalog& catalog, NodeId node_id, const NodeReport& repor
       report.image_bytes, expected.size_bytes);
 }
 
-StatusOr<NodeReport> inspect_node_disk(Disk& disk) {
+StatusOr<NodeReport> inspect_node_disk(Disk& disk, InspectionDepth depth) {
   const StatusOr<ReplicaMetadata> metadata = read_metadata(disk);
   if (metadata.status().code() == StatusCode::kNotFound) {
     return make_error(StatusCode::kNotFound, "{}: expected the data directory of a replica",
@@ -78,7 +78,7 @@ StatusOr<NodeReport> inspect_node_disk(Disk& disk) {
     return state.apply_record(lsn, payload);
   };
   MINITX_ASSIGN_OR_RETURN(DirectoryReport storage,
-                          inspect_directory(disk, {restore_snapshot, apply_record}));
+                          inspect_directory(disk, {restore_snapshot, apply_record}, depth));
   NodeReport report{std::move(storage), image.get_size(), state.get_failure_log().get_epoch()};
   report_votes(state, metadata->node_id, report);
   std::ranges::copy_if(state.get_failure_log().get_entries_after(0),
@@ -89,20 +89,22 @@ StatusOr<NodeReport> inspect_node_disk(Disk& disk) {
   return report;
 }
 
-StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory) {
+StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory,
+                                            InspectionDepth depth) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, data_directory, OpenMode::kReadOnly));
-  return inspect_node_disk(*disk);
+  return inspect_node_disk(*disk, depth);
 }
 
 Status verify_backup(const std::string& backup_directory, const Catalog& catalog,
-                     const std::vector<NodeId>& node_ids,
+                     const std::vector<NodeId>& node_ids, InspectionDepth depth,
                      const std::function<void(NodeId, const NodeReport&)>& on_verified) {
   std::mutex mutex;
   return run_parallel_jobs(node_ids.size(), [&](size_t index) -> Status {
     const NodeId node_id = node_ids[index];
-    MINITX_ASSIGN_OR_RETURN(const NodeReport report,
-                            inspect_node_directory(get_node_directory(backup_directory, node_id)));
+    MINITX_ASSIGN_OR_RETURN(
+        const NodeReport report,
+        inspect_node_directory(get_node_directory(backup_directory, node_id), depth));
     MINITX_RETURN_IF_ERROR(check_cut(catalog, node_id, report));
     const std::scoped_lock lock(mutex);
     on_verified(node_id, report);

@@ -31,9 +31,10 @@ struct NodeReport {
 };
 
 // Verifies every checksum, and replays the log without keeping the image.
-StatusOr<NodeReport> inspect_node_disk(Disk& disk);
+StatusOr<NodeReport> inspect_node_disk(Disk& disk, InspectionDepth depth = InspectionDepth::kFull);
 // Likewise. Fails with kFailedPrecondition if a running replica has locked `data_directory`.
-StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory);
+StatusOr<NodeReport> inspect_node_directory(const std::string& data_directory,
+                                            InspectionDepth depth = InspectionDepth::kFull);
 
 // Fails with kCorruption unless the copy ends at the catalog's cut, with the votes that it lists.
 Status check_cut(const Catalog& catalog, NodeId node_id, const NodeReport& report);
@@ -41,7 +42,7 @@ Status check_cut(const Catalog& catalog, NodeId node_id, const NodeReport& repor
 // Inspects the copies of `node_ids`, several at a time, and checks that each ends at the catalog's
 // cut. Calls `on_verified`, one call at a time, for each intact node.
 Status verify_backup(const std::string& backup_directory, const Catalog& catalog,
-                     const std::vector<NodeId>& node_ids,
+                     const std::vector<NodeId>& node_ids, InspectionDepth depth,
                      const std::function<void(NodeId, const NodeReport&)>& on_verified);
 
 }  // namespace minitx

@@ -90,7 +90,9 @@ class AttemptResolver {
   bool is_lost(const Point& point) const {
     if (point.node_id >= logs_.size() || !is_missing(point)) return false;
     const FailureLog& failure_log = evidence_.failure_log;
-    if (!failure_log.is_lost(point.node_id, point.lsn)) return is_complete(point.node_id);
+    if (!failure_log.is_lost(point.node_id, point.lsn)) {
+      return is_complete(point.node_id);
+    }
     return failure_log.requires_undo(point.node_id, point.lsn) &&
            !evidence_.nodes[point.node_id].is_persisted(point.lsn);
   }

@@ -13,7 +13,7 @@ struct SalvageSources {
   std::optional<std::string> backup_time;
 };
 
-// Verifies the whole backup, and blocks meanwhile.
+// Checks each node against the catalog, and blocks meanwhile.
 StatusOr<SalvageSources> load_backup_sources(const std::string& backup_directory);
 
 }  // namespace minitx

@@ -1,7 +1,6 @@
 #include "salvage/local_directories.h"
 
 #include <filesystem>
-#include <mutex>
 
 #include "backup/free_space.h"
 #include "backup/parallel_jobs.h"
@@ -64,8 +63,7 @@ Status check_output_directory(const SalvagePlan& plan, const std::string& direct
 }
 
 Status export_to_directory(const NodePlan& node, const ClusterProcess* source,
-                           const std::string& output_directory,
-                           const std::function<void(uint64_t)>& count_bytes) {
+                           const std::string& output_directory, const ByteCounter& count_bytes) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   std::unique_ptr<Disk> source_disk;
   if (source != nullptr) {
@@ -75,33 +73,30 @@ Status export_to_directory(const NodePlan& node, const ClusterProcess* source,
   MINITX_ASSIGN_OR_RETURN(const auto output,
                           open_disk(*loop, get_node_directory(output_directory, node.node_id),
                                     OpenMode::kCreateIfMissing));
-  return export_node(
-      node, source_disk.get(), *output, *loop,
-      [&](absl::FunctionRef<bool()> is_done) { loop->run_until(is_done); }, count_bytes);
+  return export_node(node, source_disk.get(), *output, *loop, make_wait_function(*loop),
+                     count_bytes);
 }
 
 }  // namespace
 
 StatusOr<std::vector<SourceSummary>> summarize_directories(
     const ClusterConfig& config, std::span<const ClusterProcess> processes,
-    bool verifies_checkpoints, const std::function<void()>& on_summarized) {
+    bool verifies_checkpoints, const ProgressCallbacks& progress) {
   const SummaryOptions options{kClusterAttemptCount / list_processes(config).size(),
                                verifies_checkpoints};
   std::vector<SourceSummary> summaries(processes.size());
-  std::mutex mutex;
-  MINITX_RETURN_IF_ERROR(run_parallel_jobs(processes.size(), [&](size_t index) -> Status {
-    const ClusterProcess& process = processes[index];
-    StatusOr<SourceSummary> summary = read_directory(process.data_directory, [&](Disk& disk) {
-      return summarize_source(process, disk, options);
-    });
-    if (summary.status().code() == StatusCode::kNotFound) {
-      summary = summarize_missing_source(process, summary.status().message());
-    }
-    MINITX_ASSIGN_OR_RETURN(summaries[index], std::move(summary));
-    const std::scoped_lock lock(mutex);
-    on_summarized();
-    return {};
-  }));
+  MINITX_RETURN_IF_ERROR(run_parallel_jobs(
+      processes.size(), progress, [&](size_t index, const ByteCounter&) -> Status {
+        const ClusterProcess& process = processes[index];
+        StatusOr<SourceSummary> summary = read_directory(process.data_directory, [&](Disk& disk) {
+          return summarize_source(process, disk, options);
+        });
+        if (summary.status().code() == StatusCode::kNotFound) {
+          summary = summarize_missing_source(process, summary.status().message());
+        }
+        MINITX_ASSIGN_OR_RETURN(summaries[index], std::move(summary));
+        return {};
+      }));
   return summaries;
 }
 
@@ -117,9 +112,7 @@ std::vector<const NodePlan*> list_local_nodes(const SalvagePlan& plan,
 }
 
 Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProcess> processes,
-                          const std::string& output_directory,
-                          const std::function<void()>& on_exported,
-                          const std::function<void(uint64_t)>& count_bytes) {
+                          const std::string& output_directory, const ProgressCallbacks& progress) {
   MINITX_RETURN_IF_ERROR(check_outside_sources(output_directory, processes));
   MINITX_RETURN_IF_ERROR(check_output_directory(plan, output_directory));
   std::vector<const NodePlan*> nodes;
@@ -129,7 +122,7 @@ Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProces
     const auto is_exported = read_directory(
         directory, [&](Disk& disk) { return StatusOr<bool>(is_node_exported(*node, disk)); });
     if (is_exported.ok() && *is_exported) {
-      on_exported();
+      progress.count_job();
     } else {
       nodes.push_back(node);
       demands.push_back({directory, node->export_bytes});
@@ -139,18 +132,12 @@ Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProces
   MINITX_RETURN_IF_ERROR(create_directory(output_directory));
   MINITX_RETURN_IF_ERROR(
       replace_file(output_directory + "/" + get_report_name(plan), format_json_report(plan)));
-  std::mutex mutex;
-  MINITX_RETURN_IF_ERROR(run_parallel_jobs(nodes.size(), [&](size_t index) -> Status {
+  const auto run_export = [&](size_t index, const ByteCounter& count_bytes) {
     const NodePlan& node = *nodes[index];
-    MINITX_RETURN_IF_ERROR(export_to_directory(node, find_process(processes, node.source_address),
-                                               output_directory, [&](uint64_t byte_count) {
-                                                 const std::scoped_lock lock(mutex);
-                                                 count_bytes(byte_count);
-                                               }));
-    const std::scoped_lock lock(mutex);
-    on_exported();
-    return {};
-  }));
+    return export_to_directory(node, find_process(processes, node.source_address), output_directory,
+                               count_bytes);
+  };
+  MINITX_RETURN_IF_ERROR(run_parallel_jobs(nodes.size(), progress, run_export));
   return save_catalog(make_catalog(plan), output_directory);
 }
 

@@ -2,8 +2,7 @@
 // blocks, and runs its callbacks one at a time.
 #pragma once
 
-#include <functional>
-
+#include "backup/parallel_jobs.h"
 #include "salvage/plan.h"
 
 namespace minitx {
@@ -11,7 +10,7 @@ namespace minitx {
 // A missing directory is no error.
 StatusOr<std::vector<SourceSummary>> summarize_directories(
     const ClusterConfig& config, std::span<const ClusterProcess> processes,
-    bool verifies_checkpoints, const std::function<void()>& on_summarized);
+    bool verifies_checkpoints, const ProgressCallbacks& progress);
 
 // Returns the nodes whose source is one of `processes`, and the nodes without a source.
 std::vector<const NodePlan*> list_local_nodes(const SalvagePlan& plan,
@@ -21,9 +20,7 @@ std::vector<const NodePlan*> list_local_nodes(const SalvagePlan& plan,
 // from an export of the same cluster, whose finished nodes are kept. Fails before the first node if
 // the free space does not suffice.
 Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProcess> processes,
-                          const std::string& output_directory,
-                          const std::function<void()>& on_exported,
-                          const std::function<void(uint64_t)>& count_bytes);
+                          const std::string& output_directory, const ProgressCallbacks& progress);
 
 // Fails if the log of one of `processes` is not the log that the plan has seen.
 Status check_sources_unchanged(const SalvagePlan& plan, std::span<const ClusterProcess> processes);

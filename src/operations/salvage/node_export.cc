@@ -143,25 +143,20 @@ bool is_node_exported(const NodePlan& plan, Disk& output) {
 }
 
 Status export_node(const NodePlan& plan, Disk* source, Disk& output, Scheduler& scheduler,
-                   const WaitFunction& wait_until,
-                   const std::function<void(uint64_t)>& count_bytes) {
+                   const WaitFunction& wait_until, const ByteCounter& count_bytes) {
   MINITX_ASSIGN_OR_RETURN(auto image, SalvagedImage::load(plan, source));
   Manifest manifest = make_empty_manifest(plan, *image);
-  BlockingWriter writer(scheduler, output, wait_until);
+  BlockingWriter writer(scheduler, output, wait_until, count_bytes);
   MINITX_RETURN_IF_ERROR(writer.remove_files());
   writer.begin_file(kExtentFileName);
   AlignedBuffer buffer;
-  const auto write_buffer = [&] {
-    count_bytes(buffer.get_size());
-    return writer.append_buffer(buffer);
-  };
   ChunkReader reader(std::move(image), wait_until);
   MINITX_RETURN_IF_ERROR(reader.visit_chunks([&](uint32_t chunk_index, ByteView chunk) {
     ChunkRecord record = encode_chunk(chunk_index, chunk, writer.get_file_offset(), buffer);
     if (!record.extents.empty()) manifest.chunks.push_back(std::move(record));
-    return buffer.get_size() < kWriteBytes ? Status() : write_buffer();
+    return buffer.get_size() < kWriteBytes ? Status() : writer.append_buffer(buffer);
   }));
-  MINITX_RETURN_IF_ERROR(write_buffer());
+  MINITX_RETURN_IF_ERROR(writer.append_buffer(buffer));
   MINITX_RETURN_IF_ERROR(writer.finish_file());
   MINITX_RETURN_IF_ERROR(writer.store_mirrored_value(kManifestName, encode_manifest(manifest)));
   // The metadata comes last, and marks the export as finished.

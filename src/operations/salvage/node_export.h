@@ -15,9 +15,7 @@ bool is_node_exported(const NodePlan& plan, Disk& output);
 
 // Replaces the files of `output`. See SalvagedImage::load for `source`. `wait_until` runs
 // `scheduler`, on which both disks complete. `count_bytes` gets the size of each write.
-Status export_node(
-    const NodePlan& plan, Disk* source, Disk& output, Scheduler& scheduler,
-    const WaitFunction& wait_until,
-    const std::function<void(uint64_t)>& count_bytes = [](uint64_t) {});
+Status export_node(const NodePlan& plan, Disk* source, Disk& output, Scheduler& scheduler,
+                   const WaitFunction& wait_until, const ByteCounter& count_bytes = nullptr);
 
 }  // namespace minitx

@@ -95,7 +95,9 @@ class SourceChooser {
         surviving_lsn = std::min(surviving_lsn, lsn);
       }
     }
-    if (surviving_lsn < end_lsn) truncate_ballot_ends(log.ballot_ends, surviving_lsn);
+    if (surviving_lsn < end_lsn) {
+      truncate_ballot_ends(log.ballot_ends, surviving_lsn);
+    }
     return log;
   }
 

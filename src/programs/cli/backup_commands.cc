@@ -47,18 +47,20 @@ struct InspectOptions {
 
 // Verifies those of `node_ids` that are not in `reports`, and adds them.
 Status verify_nodes(const std::string& directory, const Catalog& catalog,
-                    std::vector<NodeId> node_ids, NodeReports& reports) {
+                    std::vector<NodeId> node_ids, InspectionDepth depth, NodeReports& reports) {
   std::erase_if(node_ids, [&](NodeId node_id) { return reports.contains(node_id); });
   ProgressPrinter progress("verified", node_ids.size(), "node");
-  return verify_backup(directory, catalog, node_ids, [&](NodeId node_id, const NodeReport& report) {
-    reports.emplace(node_id, report);
-    progress.count_item();
-  });
+  return verify_backup(directory, catalog, node_ids, depth,
+                       [&](NodeId node_id, const NodeReport& report) {
+                         reports.emplace(node_id, report);
+                         progress.count_item();
+                       });
 }
 
 Status verify_all_nodes(const std::string& directory, const Catalog& catalog,
                         NodeReports& reports) {
-  return verify_nodes(directory, catalog, list_node_ids(catalog.nodes.size()), reports);
+  return verify_nodes(directory, catalog, list_node_ids(catalog.nodes.size()),
+                      InspectionDepth::kFull, reports);
 }
 
 // Returns the size of the checkpoints and log records.
@@ -114,8 +116,8 @@ StatusOr<RestorePlan> verify_and_plan_restore(const std::string& directory, cons
   std::set<NodeId> node_ids;
   for (const ClusterProcess& replica : replicas) node_ids.insert(*replica.node_id);
   NodeReports reports;
-  MINITX_RETURN_IF_ERROR(
-      verify_nodes(directory, catalog, {node_ids.begin(), node_ids.end()}, reports));
+  MINITX_RETURN_IF_ERROR(verify_nodes(directory, catalog, {node_ids.begin(), node_ids.end()},
+                                      InspectionDepth::kWithoutExtents, reports));
   for (const auto& [node_id, report] : reports) {
     if (list_backup_ids(target_id, report.restore_markers).empty()) continue;
     return make_error(StatusCode::kInvalidArgument,
@@ -212,7 +214,7 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
   MINITX_RETURN_IF_ERROR(check_etcd_state(catalog, plan.backup_id, config, replicas));
   ProgressPrinter progress("restored", replicas.size(), "replica");
   MINITX_RETURN_IF_ERROR(restore_replicas(options.backup_directory, plan, config.cluster_id,
-                                          replicas, [&] { progress.count_item(); }));
+                                          replicas, progress.make_callbacks()));
   if (creates_cluster) MINITX_RETURN_IF_ERROR(save_cluster_config(config, path));
   fmt::print("restored {} as of {}\nnext: minitx up --cluster {}\n",
              format_count(replicas.size(), "replica"), catalog.time, escape_text(path.native()));

@@ -3,6 +3,7 @@
 
 #include <absl/time/clock.h>
 
+#include "backup/parallel_jobs.h"
 #include "cli/cluster_options.h"
 
 namespace minitx::cli {
@@ -16,6 +17,9 @@ class ProgressPrinter {
   void count_item();
   // The lines then also have the sum of these sizes, and its rate.
   void count_bytes(uint64_t byte_count);
+  ProgressCallbacks make_callbacks() {
+    return {[this] { count_item(); }, [this](uint64_t byte_count) { count_bytes(byte_count); }};
+  }
 
  private:
   void print_if_due();

@@ -47,8 +47,10 @@ Status parse_choices(const SalvageOptions& options, SalvageSources& sources) {
   if (!sources.config.etcd_endpoints.empty() && std::erase(names, kEtcdName) > 0) {
     choices.destroyed_addresses.insert(kEtcdName);
   }
-  MINITX_ASSIGN_OR_RETURN(const auto addresses, resolve_server_names(sources.config, names));
-  choices.destroyed_addresses.insert(addresses.begin(), addresses.end());
+  if (!names.empty()) {
+    MINITX_ASSIGN_OR_RETURN(const auto addresses, resolve_server_names(sources.config, names));
+    choices.destroyed_addresses.insert(addresses.begin(), addresses.end());
+  }
   choices.chosen_addresses = {options.chosen_addresses.begin(), options.chosen_addresses.end()};
   choices.zeroed_node_ids = {options.zeroed_node_ids.begin(), options.zeroed_node_ids.end()};
   choices.aborts_undecided = options.aborts_undecided;
@@ -63,7 +65,7 @@ StatusOr<std::vector<SourceSummary>> summarize_sources(const SalvageSources& sou
   });
   ProgressPrinter progress("summarized", processes.size(), "source");
   return summarize_directories(sources.config, processes, verifies_checkpoints,
-                               [&] { progress.count_item(); });
+                               progress.make_callbacks());
 }
 
 StatusOr<SalvagePlan> make_plan(const SalvageSources& sources,
@@ -102,9 +104,7 @@ Status check_accepted(const SalvageOptions& options, const SalvagePlan& plan) {
 Status export_sources(const SalvagePlan& plan, const SalvageSources& sources,
                       const std::string& output_directory) {
   ProgressPrinter progress("exported", list_local_nodes(plan, sources.processes).size(), "node");
-  return export_local_nodes(
-      plan, sources.processes, output_directory, [&] { progress.count_item(); },
-      [&](uint64_t byte_count) { progress.count_bytes(byte_count); });
+  return export_local_nodes(plan, sources.processes, output_directory, progress.make_callbacks());
 }
 
 // The checks follow the tombstones, so no server can start between the two.
@@ -199,6 +199,9 @@ Status run_all_steps(const SalvageOptions& options) {
   const bool is_backup = !options.backup_directory.empty();
   if (!is_backup && options.cluster_file.empty()) {
     return {StatusCode::kInvalidArgument, "--cluster or --from is required"};
+  }
+  if (is_backup && !options.destroyed_names.empty()) {
+    return {StatusCode::kInvalidArgument, "--without does not apply to a backup"};
   }
   if (options.output_path.empty() && !options.is_dry_run) {
     return {StatusCode::kInvalidArgument, "--output or --dry-run is required"};

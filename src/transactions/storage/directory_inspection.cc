@@ -9,24 +9,6 @@ namespace {
 
 constexpr uint64_t kReadBytes = uint64_t{8} << 20;
 
-// Reads the file in order, so that fragmentation costs no seeks.
-Status verify_extent_file(Disk& disk, std::vector<Extent> extents, uint64_t chunk_bytes) {
-  if (extents.empty()) return {};
-  MINITX_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, open_extent_file(disk));
-  std::ranges::sort(extents, {}, &Extent::file_offset);
-  AlignedBuffer buffer;
-  uint64_t buffer_offset = 0;
-  for (const Extent& extent : extents) {
-    if (extent.file_offset + extent.size > buffer_offset + buffer.get_size()) {
-      buffer_offset = extent.file_offset;
-      MINITX_RETURN_IF_ERROR(file->read_blocking(buffer_offset, buffer.reset(kReadBytes)));
-    }
-    const ByteView contents = buffer.get_view().substr(extent.file_offset - buffer_offset);
-    MINITX_RETURN_IF_ERROR(verify_extents(disk, {&extent, 1}, contents, chunk_bytes));
-  }
-  return {};
-}
-
 Status inspect_log(Disk& disk, const LogAnchor& anchor, RecordVisitor apply_record,
                    DirectoryReport& report) {
   MINITX_ASSIGN_OR_RETURN(const NewestSegment newest_segment, read_newest_segment(disk));
@@ -46,7 +28,33 @@ Status inspect_log(Disk& disk, const LogAnchor& anchor, RecordVisitor apply_reco
 
 }  // namespace
 
-StatusOr<DirectoryReport> inspect_directory(Disk& disk, const InspectionVisitors& visitors) {
+Status visit_extent_file(Disk& disk, const Manifest& manifest,
+                         absl::FunctionRef<Status(uint64_t, AlignedBuffer&)> visitor) {
+  std::vector<Extent> extents = manifest.list_extents();
+  if (extents.empty()) return {};
+  MINITX_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, open_extent_file(disk));
+  std::ranges::sort(extents, {}, &Extent::file_offset);
+  AlignedBuffer buffer;
+  for (auto first = extents.begin(); first != extents.end();) {
+    const uint64_t offset = first->file_offset;
+    uint64_t size = 0;
+    auto last = first;
+    // A read includes the gaps between its extents, so that fragmentation costs no seeks.
+    for (; last != extents.end() && last->file_offset - offset < kReadBytes; ++last) {
+      size = std::max(size, last->file_offset - offset + last->get_padded_size());
+    }
+    MINITX_RETURN_IF_ERROR(file->read_blocking(offset, buffer.reset(size)));
+    for (; first != last; ++first) {
+      const ByteView contents = buffer.get_view().substr(first->file_offset - offset);
+      MINITX_RETURN_IF_ERROR(verify_extents(disk, {first, 1}, contents, manifest.chunk_bytes));
+    }
+    MINITX_RETURN_IF_ERROR(visitor(offset, buffer));
+  }
+  return {};
+}
+
+StatusOr<DirectoryReport> inspect_directory(Disk& disk, const InspectionVisitors& visitors,
+                                            InspectionDepth depth) {
   DirectoryReport report;
   MINITX_ASSIGN_OR_RETURN(report.metadata, read_metadata(disk));
   MirroredValue stored;
@@ -71,7 +79,10 @@ StatusOr<DirectoryReport> inspect_directory(Disk& disk, const InspectionVisitors
     MINITX_RETURN_IF_ERROR(visitors.restore_snapshot(manifest.snapshot));
   }
   MINITX_RETURN_IF_ERROR(inspect_log(disk, manifest.anchor, visitors.apply_record, report));
-  MINITX_RETURN_IF_ERROR(verify_extent_file(disk, extents, manifest.chunk_bytes));
+  if (depth == InspectionDepth::kFull) {
+    MINITX_RETURN_IF_ERROR(
+        visit_extent_file(disk, manifest, [](uint64_t, AlignedBuffer&) { return Status(); }));
+  }
   return report;
 }
 

@@ -27,8 +27,17 @@ struct InspectionVisitors {
   RecordVisitor apply_record;
 };
 
-// Verifies every checksum that a start of the replica would, and those of the whole checkpoint.
-// Fails with kNotFound if the directory is empty, or kCorruption at the first damage. Blocks.
-StatusOr<DirectoryReport> inspect_directory(Disk& disk, const InspectionVisitors& visitors);
+enum class InspectionDepth : uint8_t { kWithoutExtents, kFull };
+
+// Verifies every checksum that a start of the replica would, and with kFull those of the whole
+// checkpoint. Fails with kNotFound if the directory is empty, or kCorruption at the first damage.
+// Blocks.
+StatusOr<DirectoryReport> inspect_directory(Disk& disk, const InspectionVisitors& visitors,
+                                            InspectionDepth depth = InspectionDepth::kFull);
+
+// Reads the extents of `manifest` in file order, and passes `visitor` each verified piece of
+// the file. The visitor may take the buffer. Blocks.
+Status visit_extent_file(Disk& disk, const Manifest& manifest,
+                         absl::FunctionRef<Status(uint64_t file_offset, AlignedBuffer&)> visitor);
 
 }  // namespace minitx
