@@ -137,6 +137,8 @@ Status Participant::merge_failure_entries(const FailureEntries& message) {
   const FailureLog& failure_log = context_.state.get_failure_log();
   const auto entries = failure_log.find_missing_entries(message.start_epoch, message.entries);
   if (!entries.ok() || entries->empty()) return entries.status();
+  // A watermark that the entries contradict is evidence of a data loss.
+  writer_.log_watermarks();
   context_.apply_record(FailuresRecord{{failure_log.get_epoch(), *entries}}, Urgency::kLazy);
   if (is_deposed()) close_connections();
   if (is_serving_) roll_back_lost_work();

@@ -89,6 +89,19 @@ bool DurabilityTable::is_lost(const DependencyVector& vector) const {
                      [this](const Point& point) { return is_point_lost(point); });
 }
 
+bool DurabilityTable::is_covered_by_data_loss(const Point& point) const {
+  const auto loss = data_losses_.find(point.node_id);
+  return loss != data_losses_.end() && point.lsn <= loss->second &&
+         get_lsn_ballot(point.lsn) == get_lsn_ballot(loss->second);
+}
+
+bool DurabilityTable::is_lost_by_crash(const DependencyVector& vector) const {
+  return std::ranges::any_of(vector, [this](const Point& point) {
+    return is_point_lost(point) &&
+           !(is_covered_by_data_loss(point) && is_rule_enabled(SafetyRule::kKeptDependents));
+  });
+}
+
 void DurabilityTable::merge_point(const Point& point, DependencyVector& target) const {
   if (is_persisted(point)) return;
   auto* const existing =

@@ -73,6 +73,10 @@ class DurabilityTable {
 
   bool is_persisted(const Point& point) const;
   bool is_lost(const DependencyVector& vector) const;
+  // Returns whether an element of get_data_losses covers `point`, which was therefore persisted.
+  bool is_covered_by_data_loss(const Point& point) const;
+  // Returns whether `vector` has a lost point that is not known to have been persisted.
+  bool is_lost_by_crash(const DependencyVector& vector) const;
 
   // Both skip persisted points.
   void merge_point(const Point& point, DependencyVector& target) const;

@@ -1,11 +1,10 @@
-// What a client confirms to the nodes, and what it concludes after a forced recovery.
-#include "control/control_messages.h"
-#include "unit/replica/test_cluster.h"
+// What a client confirms to the nodes, and what it concludes if a node loses its commit.
+#include "unit/replica/recovery_cluster.h"
 
 namespace minitx {
 namespace {
 
-class ClientOutcomeTest : public TestCluster {
+class ClientOutcomeTest : public RecoveryCluster {
  protected:
   ClientOutcomeTest() {
     start_cluster(1, 2);
@@ -40,22 +39,21 @@ class ClientOutcomeTest : public TestCluster {
     world_.get_network().unblock_link(machine.address, client_host);
   }
 
-  // Waits until the nodes have committed without the client, and forces node 0 from `old_disk_`.
+  // Waits until the nodes have committed without the client, and restarts node 0 on `old_disk_`.
   void lose_commit_on_node0() {
     world_.run_for(3s);
     ASSERT_EQ(get_statistic(1, "commit_count"), 2);
-    get_replica(0).kill();
-    get_replica(0).disk.restore_snapshot(old_disk_);
-    start_machine(get_replica(0));
-    wait_until_operator_is_needed();
-    ASSERT_TRUE(execute_request(ForceRecovery{0}).ok());
-    wait_until_healthy();
+    restart_on_snapshot(get_replica(0), old_disk_);
+    expect_refusal();
   }
 
-  void expect_unknown_outcome_and_one_commit() {
+  void expect_one_commit(StatusCode expected_code) {
+    world_.run_for(100s);
     wait_until([&] { return result_.has_value(); });
-    EXPECT_EQ(result_->status.code(), StatusCode::kOutcomeUnknown);
+    EXPECT_EQ(result_->status.code(), expected_code);
+    EXPECT_EQ(result_->attempt_count, 1);
     EXPECT_EQ(read_counter(1), 2);
+    EXPECT_EQ(salvage_after_refusal().read_counter(1), 2);
   }
 
   // Leaves the counter of node 0 locked, starts `waiter`, and commits updates of other bytes.
@@ -98,7 +96,7 @@ TEST_F(ClientOutcomeTest, WaitingUpdateDelaysNoConfirmation) {
   expect_confirmations_beside(Minitransaction().write(0, 0, "a"));
 }
 
-TEST_F(ClientOutcomeTest, AbortByAForcedNodeCausesNoRetry) {
+TEST_F(ClientOutcomeTest, LostCommitCausesNoRetry) {
   start_transaction(make_increments());
   wait_until([&] {
     return get_statistic(0, "open_vote_count") + get_statistic(1, "open_vote_count") == 2;
@@ -109,10 +107,10 @@ TEST_F(ClientOutcomeTest, AbortByAForcedNodeCausesNoRetry) {
   set_client_blocked(get_manager(), false);
   world_.run_for(10s);
   set_client_blocked(get_replica(0, 1), false);
-  expect_unknown_outcome_and_one_commit();
+  expect_one_commit(StatusCode::kOk);
 }
 
-TEST_F(ClientOutcomeTest, VoteLostInAForcedRecoveryCausesNoRetry) {
+TEST_F(ClientOutcomeTest, LostVoteCausesNoRetry) {
   world_.get_network().block_link(get_replica(0, 1).address, application_process_.get_host_name());
   get_replica(0).disk.stall_for(3ms);
   start_transaction(make_increments(), Acknowledgment::kEarly);
@@ -123,10 +121,10 @@ TEST_F(ClientOutcomeTest, VoteLostInAForcedRecoveryCausesNoRetry) {
   set_client_blocked(get_manager(), false);
   world_.run_for(10s);
   world_.get_network().heal_partitions();
-  expect_unknown_outcome_and_one_commit();
+  expect_one_commit(StatusCode::kOk);
 }
 
-TEST_F(ClientOutcomeTest, ForcedRecoveryDuringTheWaitForDurabilityCausesNoRetry) {
+TEST_F(ClientOutcomeTest, LossDuringTheWaitForDurabilityCausesNoRetry) {
   get_replica(0).disk.stall_for(300ms);
   start_transaction(make_increments(), Acknowledgment::kEarly);
   wait_until([&] { return get_statistic(0, "open_vote_count") == 1; });
@@ -138,19 +136,41 @@ TEST_F(ClientOutcomeTest, ForcedRecoveryDuringTheWaitForDurabilityCausesNoRetry)
   for (const TestMachine& machine : machines_) set_client_blocked(machine, true);
   lose_commit_on_node0();
   world_.get_network().heal_partitions();
-  expect_unknown_outcome_and_one_commit();
+  expect_one_commit(StatusCode::kOutcomeUnknown);
 }
 
-TEST_F(ClientOutcomeTest, AttemptThatNoParticipantKeepsIsRetriedAfterAForcedRecovery) {
+TEST_F(ClientOutcomeTest, AttemptThatNoParticipantKeepsIsNotSalvaged) {
   ASSERT_TRUE(execute(make_increments()).committed);
   world_.run_for(1ms);
   set_client_blocked(get_replica(0), true);
   start_transaction(make_increments());
   lose_commit_on_node0();
   world_.get_network().heal_partitions();
+  world_.run_for(100s);
   wait_until([&] { return result_.has_value(); });
-  EXPECT_TRUE(result_->committed) << result_->status.message();
-  EXPECT_EQ(read_counter(1), 3);
+  EXPECT_FALSE(result_->committed);
+  EXPECT_EQ(salvage_after_refusal().read_counter(1), 2);
+}
+
+using RevokedAttemptTest = TestCluster;
+
+TEST_F(RevokedAttemptTest, ReconnectedClientClosesTheVotesOfARevokedAttempt) {
+  start_cluster(1, 2);
+  ASSERT_TRUE(execute(Minitransaction().add(0, 8, 1).add(1, 8, 1)).committed);
+  get_manager().kill();
+  SimulatedNetwork& network = world_.get_network();
+  network.partition_hosts(get_replica(0).address, get_replica(0, 1).address);
+  network.block_link(get_replica(0, 1).address, client_process_.get_host_name());
+  world_.schedule_task(100ms, [&] {
+    network.block_link(client_process_.get_host_name(), get_replica(0, 1).address);
+  });
+  ASSERT_EQ(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1), {.timeout = 1s}).status.code(),
+            StatusCode::kAborted);
+  get_replica(0).kill();
+  network.get_options().reset_after_partition_probability = 1;
+  network.heal_partitions();
+  ASSERT_TRUE(execute(Minitransaction().add(1, 8, 1)).committed);
+  EXPECT_EQ(get_replica(0, 1).get_status().lock_count, 0);
 }
 
 }  // namespace

@@ -1,41 +1,17 @@
-// Which open votes a forced recovery aborts after a cluster has served from reverted disks.
+// What happens to the open votes after a cluster has served from reverted disks.
 #include <gmock/gmock.h>
 
 #include "unit/known_bugs.h"
-#include "unit/replica/test_cluster.h"
+#include "unit/replica/recovery_cluster.h"
+#include "unit/safety_rules.h"
 
 namespace minitx {
 namespace {
 
-class ReturningDisksTest : public TestCluster {
+class ReturningDisksTest : public RecoveryCluster {
  protected:
-  // Of the manager, the three replicas of node 0, and those of node 1.
-  using Snapshots = std::vector<SimulatedDisk::Snapshot>;
-
   explicit ReturningDisksTest(size_t replica_count = 3, size_t node_count = 2) {
     start_cluster(replica_count, node_count);
-  }
-
-  // Also replaces the client, which could be a witness.
-  Snapshots crash_cluster() {
-    for (TestMachine& machine : machines_) machine.kill();
-    coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
-    session_id_ = coordinator_->create_session({});
-    return take_snapshots();
-  }
-
-  Snapshots take_snapshots() {
-    Snapshots snapshots;
-    for (TestMachine& machine : machines_) snapshots.push_back(machine.disk.take_snapshot());
-    return snapshots;
-  }
-
-  void start_on_snapshots(const Snapshots& snapshots) {
-    for (size_t index = 0; index < machines_.size(); ++index) {
-      machines_[index].disk.restore_snapshot(snapshots[index]);
-      start_machine(machines_[index]);
-    }
-    world_.run_for(10s);
   }
 
   // The votes of the last update are still open on return.
@@ -60,9 +36,7 @@ class ReturningDisksTest : public TestCluster {
   // Both nodes vote. They do not reach each other, and the client lacks the vote of node 1.
   void start_blocked_update() {
     SimulatedNetwork& network = world_.get_network();
-    for (size_t index = 0; index < 9; ++index) {
-      network.partition_hosts(get_replica(index / 3).address, get_replica(index % 3, 1).address);
-    }
+    partition_nodes();
     network.block_link(get_replica(0, 1).address, client_process_.get_host_name());
     coordinator_->execute(
         session_id_, Minitransaction().add(0, 0, 1).add(1, 0, 1), {.timeout = 1s},
@@ -81,21 +55,26 @@ class ReturningDisksTest : public TestCluster {
     return disks;
   }
 
-  void force_waiting_nodes() {
-    ASSERT_TRUE(get_node_status(0).needs_operator);
-    for (const NodeId node_id : {0, 1}) {
-      if (!get_node_status(node_id).needs_operator) continue;
-      ASSERT_EQ(execute_request(ForceRecovery{node_id}).message(), "");
-      world_.run_for(3s);
-    }
-    // The next client must not have seen the reused ballot before its acceptance.
-    start_on_snapshots(crash_cluster());
-    wait_until_healthy();
+  SalvageChoices choose_first_replicas() {
+    return {.chosen_addresses = {get_replica(0, 0).address, get_replica(0, 1).address}};
   }
 
-  bool aborts_open_votes(Ballot ballot) {
-    const FailureLog& failure_log = get_manager().manager->get_failure_log();
-    return failure_log.get_accepted_ballot(0, AcceptanceScope::kRevocations) > ballot;
+  static void expect_counters(const SalvageResult& result, uint64_t expected) {
+    for (const NodeId node_id : {0, 1}) EXPECT_EQ(result.read_counter(node_id), expected);
+  }
+
+  void expect_salvage_keeps_the_update() {
+    expect_counters(salvage_after_refusal(choose_first_replicas()), 1);
+  }
+
+  // The disks do not show the abort, so the salvage must name the attempt, and abort it on request.
+  void expect_salvage_reports_the_update(uint64_t previous_counter = 0) {
+    SalvageChoices choices = choose_first_replicas();
+    EXPECT_THAT(
+        salvage_after_refusal(choices).plan.attempts,
+        testing::ElementsAre(testing::Field(&AttemptReport::kind, AttemptDoubt::kUndecided)));
+    choices.aborts_undecided = true;
+    expect_counters(salvage_cluster(choices), previous_counter);
   }
 
   uint64_t read_equal_counters() {
@@ -139,26 +118,19 @@ TEST_P(ReusedBallotTest, ManagerOfTheOtherHistoryAbortsNoDurableUpdate) {
   start_on_snapshots(disks);
   // The manager then reads its persisted LSN together with the entries of both histories.
   start_on_snapshots(crash_cluster());
-  force_waiting_nodes();
-  const uint64_t counter = read_equal_counters();
-  EXPECT_LE(counter, 1);
-  EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
+  expect_salvage_keeps_the_update();
 }
 
 TEST_P(ReusedBallotTest, HostOfTheOtherHistoryAbortsNoDurableUpdate) {
   auto [other_disks, disks] = create_histories(/*kept_index=*/1);
   for (const size_t index : {2, 5}) disks[index] = other_disks[index];
   start_on_snapshots(disks);
-  force_waiting_nodes();
-  const uint64_t counter = read_equal_counters();
-  EXPECT_LE(counter, 1);
-  EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
+  expect_salvage_keeps_the_update();
 }
 
-TEST_P(ReusedBallotTest, WitnessOfTheSameHistoryAbortsTheOpenVotes) {
+TEST_P(ReusedBallotTest, WitnessOfTheSameHistoryMakesTheNodeIncomplete) {
   const auto [old_disks, other_disks] = create_histories(/*kept_index=*/0);
   start_on_snapshots(old_disks);
-  const Ballot ballot = get_node_status().ballot;
   const Snapshots incomplete_disks = take_snapshots();
   write_witnessed_updates();
   Snapshots disks = crash_cluster();
@@ -166,8 +138,7 @@ TEST_P(ReusedBallotTest, WitnessOfTheSameHistoryAbortsTheOpenVotes) {
   for (const size_t index : {1, 2, 3}) disks[index] = incomplete_disks[index];
   start_on_snapshots(disks);
   ASSERT_THAT(get_node_status().wait_reason, testing::HasSubstr("reused_ballot"));
-  force_waiting_nodes();
-  EXPECT_TRUE(aborts_open_votes(ballot));
+  EXPECT_FALSE(salvage_after_refusal(choose_first_replicas()).plan.nodes[0].is_complete());
 }
 
 // The servers have the same evidence as in ManagerOfTheOtherHistoryAbortsNoDurableUpdate.
@@ -180,16 +151,14 @@ TEST_P(ReusedBallotTest, RevokedUpdateWithoutAWitnessDoesNotCommit) {
   disks[0] = other_disks[0];
   world_.get_network().heal_partitions();
   start_on_snapshots(disks);
-  force_waiting_nodes();
-  EXPECT_EQ(read_equal_counters(), counter);
+  expect_salvage_reports_the_update(counter);
 }
 
 INSTANTIATE_TEST_SUITE_P(, ReusedBallotTest,
                          testing::Combine(testing::Bool(), testing::Values(1, 3),
                                           testing::Values(1, 3)));
 
-TEST_F(ReturningDisksTest, LossInAnEarlierBallotAbortsOnlyTheVotesOfThatBallot) {
-  const Ballot ballot = get_node_status().ballot;
+TEST_F(ReturningDisksTest, LossInAnEarlierBallotAbortsNoLaterUpdate) {
   const Snapshots old_disks = take_snapshots();
   write_witnessed_updates();
   const Snapshots lost_disks = crash_cluster();
@@ -198,11 +167,7 @@ TEST_F(ReturningDisksTest, LossInAnEarlierBallotAbortsOnlyTheVotesOfThatBallot) 
   Snapshots disks = crash_cluster();
   disks[0] = lost_disks[0];
   start_on_snapshots(disks);
-  force_waiting_nodes();
-  const uint64_t counter = read_equal_counters();
-  EXPECT_LE(counter, 1);
-  EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
-  EXPECT_TRUE(aborts_open_votes(ballot));
+  expect_salvage_keeps_the_update();
 }
 
 // The servers have the same evidence as in the previous test, but the client has an abort.
@@ -216,8 +181,7 @@ TEST_F(ReturningDisksTest, RevokedVoteAfterAnEarlierLossDoesNotCommit) {
   disks[0] = lost_disks[0];
   world_.get_network().heal_partitions();
   start_on_snapshots(disks);
-  force_waiting_nodes();
-  EXPECT_EQ(read_equal_counters(), 0);
+  expect_salvage_reports_the_update();
 }
 
 TEST_F(ReturningDisksTest, RevokedVoteOfAnEarlierBallotDoesNotCommit) {
@@ -231,8 +195,7 @@ TEST_F(ReturningDisksTest, RevokedVoteOfAnEarlierBallotDoesNotCommit) {
   disks[0] = lost_disks[0];
   world_.get_network().heal_partitions();
   start_on_snapshots(disks);
-  force_waiting_nodes();
-  EXPECT_EQ(read_equal_counters(), 0);
+  expect_salvage_reports_the_update();
 }
 
 TEST_F(ReturningDisksTest, LaterBallotOfOldDisksAbortsNoUpdateOnTheCurrentDisks) {
@@ -242,10 +205,7 @@ TEST_F(ReturningDisksTest, LaterBallotOfOldDisksAbortsNoUpdateOnTheCurrentDisks)
   start_on_snapshots(old_disks);
   disks[0] = crash_cluster()[0];
   start_on_snapshots(disks);
-  force_waiting_nodes();
-  const uint64_t counter = read_equal_counters();
-  EXPECT_LE(counter, 1);
-  EXPECT_KNOWN_BUG("SCOPE3", EXPECT_EQ(counter, 1));
+  expect_salvage_keeps_the_update();
 }
 
 // The servers have the same evidence as in the previous test, but the client has an abort.
@@ -266,8 +226,7 @@ TEST_F(ReturningDisksTest, UpdateThatALaterBallotOfOldDisksAbortedDoesNotCommit)
   wait_until([&] { return blocked_result_.status.code() == StatusCode::kAborted; });
   disks[0] = crash_cluster()[0];
   start_on_snapshots(disks);
-  force_waiting_nodes();
-  EXPECT_EQ(read_equal_counters(), 0);
+  expect_salvage_reports_the_update();
 }
 
 // The parameter is the time in ms between an update of both nodes and its overwrite on node 1.
@@ -323,6 +282,12 @@ class PartialWatermarkTest : public ReturningDisksTest {
     return disks;
   }
 
+  void expect_refusal_and_a_whole_overwrite() {
+    expect_refusal(2);
+    const SalvageResult result = salvage_cluster();
+    for (const size_t offset : {0, 64}) EXPECT_EQ(result.images[1].substr(offset, 5), "later");
+  }
+
   Bytes read_value(uint64_t offset) {
     const TransactionResult result = execute(Minitransaction().read(1, offset, 5));
     EXPECT_TRUE(result.committed);
@@ -336,18 +301,33 @@ TEST_F(PartialWatermarkTest, OldDiskTearsNoOverwriteOfACommitThatAwaitsAThirdNod
   EXPECT_EQ(read_value(64), "later");
 }
 
-TEST_F(PartialWatermarkTest, RecoveryWithoutTheWitnessTearsNoOverwrite) {
+TEST_F(PartialWatermarkTest, OldDiskWaitsForTheWitnessAndTearsNoOverwrite) {
   const Snapshots disks = overwrite_commit(2, 0);
   isolate_machine(get_replica(0, 1));
   start_on_snapshots(disks);
-  ASSERT_EQ(execute_request(ForceRecovery{.node_id = 2, .ignores_absent_nodes = true}).message(),
-            "");
+  wait_until_operator_is_needed(2);
   world_.run_for(3s);
   world_.get_network().heal_partitions();
   world_.run_for(10s);
   EXPECT_EQ(read_value(64), "later");
-  const Bytes value = read_value(0);
-  EXPECT_KNOWN_BUG("DONE1", EXPECT_EQ(value, "later"));
+  EXPECT_EQ(read_value(0), "later");
+  expect_refusal_and_a_whole_overwrite();
+}
+
+// The operator is wrong: the disk of the witness is not destroyed.
+SAFETY_RULE_TEST_F(PartialWatermarkTest, ResumeWithoutTheWitnessTearsNoOverwrite,
+                   SafetyRule::kKeptDependents) {
+  const Snapshots disks = overwrite_commit(2, 0);
+  isolate_machine(get_replica(0, 1));
+  start_on_snapshots(disks);
+  ASSERT_EQ(resume_without({&get_replica(0, 1)}).message(), "");
+  world_.run_for(3s);
+  world_.get_network().heal_partitions();
+  world_.run_for(10s);
+  EXPECT_EQ(read_value(64), "later");
+  EXPECT_THAT(execute(Minitransaction().read(1, 0, 5)).status.message(),
+              testing::HasSubstr("lost_node_id=2"));
+  expect_refusal_and_a_whole_overwrite();
 }
 
 }  // namespace

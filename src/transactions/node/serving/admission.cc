@@ -68,12 +68,7 @@ bool Admission::add_unproven_votes(const Request& vote, Decision& decision) cons
     if (point.node_id == context_.node_id) continue;
     if (!durability.is_known_ballot(point.node_id, point.lsn)) return false;
     // A vote that is both proven and lost stops its node. The other participants keep the commit.
-    const auto loss = durability.get_data_losses().find(point.node_id);
-    if (loss != durability.get_data_losses().end() && loss->second >= point.lsn &&
-        get_lsn_ballot(loss->second) == get_lsn_ballot(point.lsn)) {
-      continue;
-    }
-    durability.merge_point(point, decision.vector);
+    if (!durability.is_covered_by_data_loss(point)) durability.merge_point(point, decision.vector);
   }
   return true;
 }
@@ -92,6 +87,15 @@ Status Admission::check_arrival(const Request& request, const MemoryUsage& usage
   }
   return validate_prepare(request.prepare, context_.node_id, request.token,
                           context_.state.get_image().get_size(), context_.get_durability());
+}
+
+Status Admission::check_dependencies(const Request& request) const {
+  const DurabilityTable& durability = context_.get_durability();
+  if (durability.get_data_losses().empty() || !durability.is_lost(request.vector)) return {};
+  return make_error(StatusCode::kDataLoss,
+                    "data loss: the bytes depend on durable updates that another node has lost; "
+                    "the operator must run `minitx salvage`: node_id={} lost_node_id={}",
+                    context_.node_id, durability.get_data_losses().begin()->first);
 }
 
 Status Admission::check_retention(const Request& request) const {

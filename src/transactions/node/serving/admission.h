@@ -28,6 +28,9 @@ class Admission {
   // Runs before each evaluation. A request takes no locks after its deadline, or if it could not be
   // resolved now.
   Status check_run(const Request& request);
+  // Fails if the collected dependencies include a commit that a data loss has left undecidable
+  // (S15).
+  Status check_dependencies(const Request& request) const;
   // Runs before the vote or the commit of an update, and bounds NodeState::get_retained_bytes.
   Status check_retention(const Request& request) const;
 

@@ -251,7 +251,11 @@ VoteEvent Executor::run_request(Request& request) {
     return {};
   }
   if (blocker != nullptr) return await_locks(request, *blocker);
-  if (!dependency_gate_.collect_dependencies(request, request.prepare.is_update && is_success)) {
+  const bool may_inherit =
+      dependency_gate_.collect_dependencies(request, request.prepare.is_update && is_success);
+  if (const Status loss = admission_.check_dependencies(request); !loss.ok()) {
+    reply_abort(request, loss);
+  } else if (!may_inherit) {
     await_points(request);
   } else if (!is_success) {
     reply_failure(request, evaluation);

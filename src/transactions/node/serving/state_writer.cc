@@ -91,7 +91,7 @@ void StateWriter::undo_lost_commits() {
   const auto commits = state.get_speculative_commits().get_commits();
   uint64_t depth = 0;
   for (auto commit = commits.rbegin(); commit != commits.rend(); ++commit) {
-    if (!state.get_durability().is_lost((*commit)->remote_points)) continue;
+    if (!state.get_durability().is_lost_by_crash((*commit)->remote_points)) continue;
     if (depth == 0) {
       context_.apply_record(RollbackRecord{state.get_failure_log().get_epoch()}, Urgency::kLazy);
     }

@@ -26,7 +26,8 @@ class StateWriter {
   // commit record is the vote, and is added to the vector.
   void commit_request(Request& request, std::vector<VoteSummary> votes);
   void abort_vote(const Request& request, bool is_revocation);
-  // Undoes the speculative commits that have a lost point, newest first.
+  // Undoes the speculative commits that have a lost point, newest first. A commit stays speculative
+  // if this node has seen its lost points persisted, because later updates omit them.
   void undo_lost_commits();
 
   // Returns whether `lsn` exceeds the known LSN.

@@ -1,13 +1,13 @@
-// Open bugs in which a node answers wrongly after a forced recovery, a revert or a stopped clock.
+// Which witnesses stop a node whose disks or memory were reverted.
 #include "control/control_messages.h"
 #include "protocol/persistence_proof.h"
 #include "unit/known_bugs.h"
-#include "unit/replica/test_cluster.h"
+#include "unit/replica/recovery_cluster.h"
 
 namespace minitx {
 namespace {
 
-class RecoveryKnownBugsTest : public TestCluster {
+class RevertDetectionTest : public RecoveryCluster {
  protected:
   TransactionResult execute_on_second_client(const Minitransaction& transaction) {
     if (!second_coordinator_) {
@@ -27,12 +27,6 @@ class RecoveryKnownBugsTest : public TestCluster {
     return result.committed && decode<uint64_t>(result.reads[0]) == uint64_t{0};
   }
 
-  void restart_on_snapshot(TestMachine& machine, const SimulatedDisk::Snapshot& snapshot) {
-    machine.kill();
-    machine.disk.restore_snapshot(snapshot);
-    start_machine(machine);
-  }
-
   // Reverts a sole replica to before a durable update that only the first client has seen.
   void revert_update_without_manager() {
     start_cluster(1);
@@ -48,7 +42,7 @@ class RecoveryKnownBugsTest : public TestCluster {
   SessionId second_session_id_ = 0;
 };
 
-TEST_F(RecoveryKnownBugsTest, OldDiskWithoutAWitnessServesNoOldBytes) {
+TEST_F(RevertDetectionTest, OldDiskWithoutAWitnessServesNoOldBytes) {
   revert_update_without_manager();
   coordinator_.reset();
   start_machine(get_manager());
@@ -57,7 +51,7 @@ TEST_F(RecoveryKnownBugsTest, OldDiskWithoutAWitnessServesNoOldBytes) {
   EXPECT_KNOWN_BUG("KB7(a)", EXPECT_FALSE(has_initial_counter(result)));
 }
 
-TEST_F(RecoveryKnownBugsTest, OldDiskServesNoOldBytesWhileItsWitnessIsDown) {
+TEST_F(RevertDetectionTest, OldDiskServesNoOldBytesWhileItsWitnessIsDown) {
   start_cluster(1, 2);
   const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
   get_manager().kill();
@@ -74,7 +68,7 @@ TEST_F(RecoveryKnownBugsTest, OldDiskServesNoOldBytesWhileItsWitnessIsDown) {
   wait_until_operator_is_needed();
 }
 
-TEST_F(RecoveryKnownBugsTest, OldDiskServesNoOldBytesWhileItsWitnessHasNoManagerLink) {
+TEST_F(RevertDetectionTest, OldDiskServesNoOldBytesWhileItsWitnessHasNoManagerLink) {
   start_cluster(1, 2);
   SimulatedNetwork& network = world_.get_network();
   network.partition_hosts(get_manager().address, get_replica(0, 1).address);
@@ -92,7 +86,7 @@ TEST_F(RecoveryKnownBugsTest, OldDiskServesNoOldBytesWhileItsWitnessHasNoManager
       [&] { return get_node_status().needs_operator || get_node_status().claimed_lost_lsn != 0; });
 }
 
-TEST_F(RecoveryKnownBugsTest, OldDiskThatAClientHasDetectedServesNoOtherClient) {
+TEST_F(RevertDetectionTest, OldDiskThatAClientHasDetectedServesNoOtherClient) {
   revert_update_without_manager();
   start_machine(get_manager());
   ASSERT_EQ(execute(counter_read_).status.code(), StatusCode::kDataLoss);
@@ -102,7 +96,7 @@ TEST_F(RecoveryKnownBugsTest, OldDiskThatAClientHasDetectedServesNoOtherClient) 
   EXPECT_FALSE(has_initial_counter(result));
 }
 
-TEST_F(RecoveryKnownBugsTest, DataLossEndsARequestThatAwaitsTheStoppedNode) {
+TEST_F(RevertDetectionTest, DataLossEndsARequestThatAwaitsTheStoppedNode) {
   revert_update_without_manager();
   world_.run_for(1s);
   world_.get_network().partition_hosts(client_process_.get_host_name(), get_replica(0).address);
@@ -112,7 +106,7 @@ TEST_F(RecoveryKnownBugsTest, DataLossEndsARequestThatAwaitsTheStoppedNode) {
   EXPECT_LT(world_.get_time() - start_time, 5s);
 }
 
-TEST_F(RecoveryKnownBugsTest, IdleClientDetectsALossInAReusedBallot) {
+TEST_F(RevertDetectionTest, IdleClientDetectsALossInAReusedBallot) {
   start_cluster(1);
   get_replica(0).kill();
   const std::array old_disks = {machines_[0].disk.take_snapshot(),
@@ -140,7 +134,7 @@ TEST_F(RecoveryKnownBugsTest, IdleClientDetectsALossInAReusedBallot) {
 
 // The parameters are the number of restarts after the snapshot, and whether the client updates the
 // node after the last one.
-class RevertedClusterTest : public RecoveryKnownBugsTest,
+class RevertedClusterTest : public RevertDetectionTest,
                             public testing::WithParamInterface<std::tuple<int, bool>> {};
 
 TEST_P(RevertedClusterTest, ClientOfALaterBallotStopsARevertedCluster) {
@@ -167,41 +161,28 @@ TEST_P(RevertedClusterTest, ClientOfALaterBallotStopsARevertedCluster) {
   for (TestMachine& machine : machines_) machine.kill();
   for (TestMachine& machine : machines_) start_machine(machine);
   EXPECT_FALSE(execute_on_second_client(counter_read_).committed);
-
-  // The client's proof does not stop the node again.
   network.heal_partitions();
-  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
-  world_.run_for(20s);
-  EXPECT_TRUE(has_initial_counter(execute_on_second_client(counter_read_)));
+  EXPECT_EQ(salvage_after_refusal().read_counter(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(, RevertedClusterTest,
                          testing::Combine(testing::Values(1, 2), testing::Bool()));
 
-// The client sees no reused ballot and no lost record, only a lower ballot than before.
-TEST_F(RecoveryKnownBugsTest, ClientStopsAClusterThatIsRevertedAcrossSkippedBallots) {
+TEST_F(RevertDetectionTest, ClientStopsAClusterThatIsRevertedAcrossAResume) {
   start_cluster(3);
-  std::vector<SimulatedDisk::Snapshot> old_disks;
-  for (TestMachine& machine : machines_) old_disks.push_back(machine.disk.take_snapshot());
+  const Snapshots old_disks = take_snapshots();
   for (const size_t index : {0, 1, 2}) get_replica(index).kill();
   for (const size_t index : {0, 1}) start_machine(get_replica(index));
-  wait_until_operator_is_needed();
-  ASSERT_EQ(execute_request(ForceRecovery{.has_old_disks = true}).message(), "");
+  expect_resume({&get_replica(2)});
   increment_counter();
-  for (TestMachine& machine : machines_) machine.kill();
-  for (size_t index = 0; index < machines_.size(); ++index) {
-    restart_on_snapshot(machines_[index], old_disks[index]);
-  }
-  world_.run_for(10s);
+  start_on_snapshots(old_disks);
   EXPECT_FALSE(execute_on_second_client(counter_read_).committed);
-  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
-  world_.run_for(10s);
-  EXPECT_TRUE(has_initial_counter(execute_on_second_client(counter_read_)));
+  EXPECT_EQ(salvage_after_refusal().read_counter(), 0);
 }
 
 // A simulated process cannot be reverted. The test builds the state after a revert instead: the
 // manager has received one report with a persisted LSN that the running primary does not have.
-TEST_F(RecoveryKnownBugsTest, RunningPrimaryBelowItsReportedPersistedLsnIsFenced) {
+TEST_F(RevertDetectionTest, RunningPrimaryBelowItsReportedPersistedLsnIsFenced) {
   start_cluster(1);
   increment_counter();
   bool is_reported = false;
@@ -226,7 +207,7 @@ TEST_F(RecoveryKnownBugsTest, RunningPrimaryBelowItsReportedPersistedLsnIsFenced
 }
 
 // The second half of that state: the primary's log regains its length before the next report.
-class RevertedMemoryTest : public RecoveryKnownBugsTest {
+class RevertedMemoryTest : public RevertDetectionTest {
  protected:
   void regain_log_length(bool has_reported_heartbeat, bool restarts_replica = false) {
     start_cluster(1);
@@ -261,15 +242,10 @@ class RevertedMemoryTest : public RecoveryKnownBugsTest {
 TEST_F(RevertedMemoryTest, PrimaryThatHasRegainedItsLogLengthIsFenced) {
   regain_log_length(/*has_reported_heartbeat=*/true);
   EXPECT_FALSE(get_replica(0).get_status().is_serving);
-  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
-  EXPECT_EQ(read_counter(), 11);
-  // The reverted records may have held a revocation.
-  EXPECT_NE(get_manager().manager->get_failure_log().get_accepted_ballot(
-                0, AcceptanceScope::kDependencies),
-            0);
+  EXPECT_EQ(salvage_after_refusal().read_counter(), 11);
 }
 
-// The parameter is whether the manager restarts before the forced recovery.
+// The parameter is whether the manager restarts after the proof.
 class LaterProofTest : public RevertedMemoryTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(LaterProofTest, ProofOfAnAbandonedTermHidesNoRevertedMemory) {
@@ -288,11 +264,7 @@ TEST_P(LaterProofTest, ProofOfAnAbandonedTermHidesNoRevertedMemory) {
     start_machine(get_manager());
   }
   world_.run_for(10s);
-  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
-  wait_until_healthy();
-  EXPECT_NE(get_manager().manager->get_failure_log().get_accepted_ballot(
-                0, AcceptanceScope::kDependencies),
-            0);
+  EXPECT_EQ(salvage_after_refusal().read_counter(), 11);
 }
 
 INSTANTIATE_TEST_SUITE_P(, LaterProofTest, testing::Bool());

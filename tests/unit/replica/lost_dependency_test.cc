@@ -1,15 +1,14 @@
-// What the other nodes and the sessions do with the dependents of records that a forced node lacks.
+// What the other nodes and the sessions do with the dependents of records that a node has lost.
 #include <gmock/gmock.h>
 
-#include "unit/known_bugs.h"
-#include "unit/replica/test_cluster.h"
+#include "unit/replica/recovery_cluster.h"
 
 namespace minitx {
 namespace {
 
-class ForcedDependencyTest : public TestCluster {
+class LostDependencyTest : public RecoveryCluster {
  protected:
-  ~ForcedDependencyTest() override { coordinator_.reset(); }
+  ~LostDependencyTest() override { coordinator_.reset(); }
 
   void start_three_nodes(size_t replica_count = 1) {
     start_cluster(replica_count, 3);
@@ -21,18 +20,15 @@ class ForcedDependencyTest : public TestCluster {
     old_disk_ = get_replica(0).disk.take_snapshot();
   }
 
-  // Returns the ids of early `updates`, which node 0 persists only 50 ms later.
-  std::vector<TransactionId> execute_early(const std::vector<Minitransaction>& updates) {
+  // Commits early `updates`, which node 0 persists only 50 ms later.
+  void execute_early(const std::vector<Minitransaction>& updates) {
     for (TestMachine& machine : machines_) {
       if (machine.node_id == NodeId{0}) machine.disk.stall_for(50ms);
     }
-    std::vector<TransactionId> ids;
     for (const Minitransaction& update : updates) {
       const TransactionResult result = execute(update, {Acknowledgment::kEarly});
       EXPECT_TRUE(result.committed && !result.durable);
-      ids.push_back(result.transaction_id);
     }
-    return ids;
   }
 
   // Node 1 sees the dependency of an update of nodes 1 and 2 persisted, and node 2 crashes first.
@@ -43,16 +39,11 @@ class ForcedDependencyTest : public TestCluster {
     world_.run_for(3s);
   }
 
-  void revert_node0() {
-    get_replica(0).kill();
-    get_replica(0).disk.restore_snapshot(old_disk_);
-    start_machine(get_replica(0));
-  }
+  void revert_node0() { restart_on_snapshot(get_replica(0), old_disk_); }
 
-  void force_recovery(const ForceRecovery& request = {}) {
-    wait_until_operator_is_needed();
-    ASSERT_EQ(execute_request(request).message(), "");
-    wait_until([&] { return get_node_status().is_available; });
+  void expect_refusal_and_update_on(std::initializer_list<NodeId> node_ids) {
+    const SalvageResult result = salvage_after_refusal();
+    for (const NodeId node_id : node_ids) EXPECT_EQ(result.read_counter(node_id), 1) << node_id;
   }
 
   void revert_node0_without_the_client() {
@@ -62,17 +53,10 @@ class ForcedDependencyTest : public TestCluster {
     }
     world_.run_for(3s);
     revert_node0();
-    force_recovery();
+    expect_refusal();
     network.get_options().reset_after_partition_probability = 1;
     network.heal_partitions();
-    wait_until([&] { return coordinator_->get_failure_epoch() == get_failure_epoch(); });
-  }
-
-  std::vector<TransactionId> acknowledge_notice() {
-    wait_until([&] { return coordinator_->get_rollback_notice(session_id_).has_value(); });
-    const RollbackNotice notice = *coordinator_->get_rollback_notice(session_id_);
-    EXPECT_TRUE(coordinator_->acknowledge_rollback(session_id_, notice.failure_epoch).ok());
-    return notice.transaction_ids;
+    world_.run_for(10s);
   }
 
   StatusCode wait_until_durable() {
@@ -88,32 +72,28 @@ class ForcedDependencyTest : public TestCluster {
   SimulatedDisk::Snapshot old_disk_;
 };
 
-TEST_F(ForcedDependencyTest, ForcedRecoverySplitsNoUpdateOfOtherNodes) {
+TEST_F(LostDependencyTest, SalvageSplitsNoUpdateOfOtherNodes) {
   start_three_nodes();
   crash_node2_with_a_speculative_commit();
   revert_node0();
-  force_recovery();
+  expect_refusal();
   start_machine(get_replica(0, 2));
-  wait_until_healthy();
-  EXPECT_EQ(read_counter(1), 1);
-  EXPECT_EQ(read_counter(2), 1);
+  expect_refusal_and_update_on({1, 2});
 }
 
-TEST_F(ForcedDependencyTest, NodesAgreeAlthoughTheOnlyWitnessWasDown) {
+TEST_F(LostDependencyTest, NodesAgreeAlthoughTheOnlyWitnessWasDown) {
   start_three_nodes();
   get_manager().kill();
   crash_node2_with_a_speculative_commit();
   get_replica(0, 1).kill();
   revert_node0();
   start_machine(get_manager());
-  force_recovery({.has_old_disks = true});
+  wait_until_operator_is_needed();
   for (const NodeId node_id : {1, 2}) start_machine(get_replica(0, node_id));
-  wait_until_healthy();
-  EXPECT_EQ(read_counter(1), 1);
-  EXPECT_EQ(read_counter(2), 1);
+  expect_refusal_and_update_on({1, 2});
 }
 
-TEST_F(ForcedDependencyTest, UpdateStaysIfOnlyItsClientHasSeenItDurable) {
+TEST_F(LostDependencyTest, UpdateStaysIfOnlyItsClientHasSeenItDurable) {
   start_three_nodes();
   for (const TestMachine* machine : {&get_manager(), &get_replica(0, 1)}) {
     increment_counter();
@@ -126,12 +106,10 @@ TEST_F(ForcedDependencyTest, UpdateStaysIfOnlyItsClientHasSeenItDurable) {
   world_.get_network().get_options().reset_after_partition_probability = 1;
   world_.get_network().heal_partitions();
   revert_node0();
-  force_recovery();
-  world_.run_for(1s);
-  EXPECT_EQ(read_counter(1), 1);
+  expect_refusal_and_update_on({1});
 }
 
-TEST_F(ForcedDependencyTest, UpdateStaysIfNoServerKnowsThatTheLastDiskLags) {
+TEST_F(LostDependencyTest, UpdateStaysIfNoServerKnowsThatTheLastDiskLags) {
   start_three_nodes(3);
   SimulatedNetwork& network = world_.get_network();
   get_replica(2).kill();
@@ -147,12 +125,10 @@ TEST_F(ForcedDependencyTest, UpdateStaysIfNoServerKnowsThatTheLastDiskLags) {
   network.heal_partitions();
   start_machine(get_manager());
   for (const size_t index : {0, 1, 2}) start_machine(get_replica(index));
-  force_recovery();
-  const uint64_t counter = read_counter(1);
-  EXPECT_KNOWN_BUG("NODE1", EXPECT_EQ(counter, 1));
+  expect_refusal_and_update_on({1});
 }
 
-TEST_F(ForcedDependencyTest, NodesAgreeIfOnlyAnAbsentNodeKnowsThatTheLastDiskLags) {
+TEST_F(LostDependencyTest, NodesAgreeIfOnlyAnAbsentNodeKnowsThatTheLastDiskLags) {
   start_three_nodes(3);
   const auto kill_node = [&](NodeId node_id) {
     for (const size_t index : {0, 1, 2}) get_replica(index, node_id).kill();
@@ -168,45 +144,37 @@ TEST_F(ForcedDependencyTest, NodesAgreeIfOnlyAnAbsentNodeKnowsThatTheLastDiskLag
   world_.run_for(1s);
   for (const NodeId node_id : {0, 1}) kill_node(node_id);
   for (const size_t index : {0, 1}) get_replica(index).disk.restore_snapshot();
-  coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
-  session_id_ = coordinator_->create_session({});
+  replace_client();
   start_machine(get_manager());
   for (const NodeId node_id : {0, 2}) start_node(node_id);
-  wait_until_operator_is_needed();
-  world_.run_for(5s);
-  EXPECT_THAT(execute_request(ForceRecovery{0}).message(), testing::HasSubstr("absent_node_id=1"));
+  expect_refusal();
   start_node(1);
-  world_.run_for(5s);
-  force_recovery();
-  wait_until_healthy();
-  ASSERT_EQ(read_counter(1), 1);
-  EXPECT_EQ(read_counter(2), 1);
+  expect_refusal_and_update_on({1, 2});
 }
 
-// The parameter is whether the operator overrides the wait.
-class PausedWitnessTest : public ForcedDependencyTest, public testing::WithParamInterface<bool> {};
+// The parameter is whether the operator names that node too.
+class PausedWitnessTest : public LostDependencyTest, public testing::WithParamInterface<bool> {};
 
-TEST_P(PausedWitnessTest, RecoveryFromTheLastDiskWaitsForAnAttachedNodeThatDoesNotAnswer) {
+TEST_P(PausedWitnessTest, ResumeWaitsForAnAttachedNodeThatDoesNotAnswer) {
   start_three_nodes(3);
   for (const size_t index : {0, 1, 2}) get_replica(index).kill();
-  for (const size_t index : {0, 1}) get_replica(index).disk.restore_snapshot();
-  for (const size_t index : {0, 1, 2}) start_machine(get_replica(index));
-  world_.run_for(3s);
+  for (const size_t index : {0, 1}) start_machine(get_replica(index));
+  wait_until_operator_is_needed();
   for (const size_t index : {0, 1, 2}) get_replica(index, 1).process->pause();
-  ASSERT_EQ(execute_request(ForceRecovery{0}).message(), "");
-  world_.run_for(10s);
-  EXPECT_THAT(get_node_status().wait_reason, testing::HasSubstr("the replicas of node 1"));
+  EXPECT_EQ(resume_without({&get_replica(2)}).code(), StatusCode::kFailedPrecondition);
+  wait_until_operator_is_needed();
   if (GetParam()) {
-    force_recovery({.ignores_absent_nodes = true});
+    expect_resume({&get_replica(2), &get_replica(0, 1), &get_replica(1, 1), &get_replica(2, 1)});
   } else {
     for (const size_t index : {0, 1, 2}) get_replica(index, 1).process->resume();
+    expect_resume({&get_replica(2)});
   }
   increment_counter();
 }
 
 INSTANTIATE_TEST_SUITE_P(, PausedWitnessTest, testing::Bool());
 
-TEST_F(ForcedDependencyTest, ClientLearnsOfTheAcceptanceAfterItsManagerLostPower) {
+TEST_F(LostDependencyTest, DataLossOutlastsAPowerFailureOfTheManager) {
   start_three_nodes();
   get_manager().kill();
   increment_counter();
@@ -221,46 +189,43 @@ TEST_F(ForcedDependencyTest, ClientLearnsOfTheAcceptanceAfterItsManagerLostPower
   for (const NodeId node_id : {0, 2}) get_replica(0, node_id).lose_power();
   start_machine(get_manager());
   start_machine(get_replica(0));
-  force_recovery();
-  get_result_code();
-  world_.run_for(1s);
-  EXPECT_EQ(get_result_code(), StatusCode::kOk);
+  expect_refusal();
+  EXPECT_EQ(get_result_code(), StatusCode::kDataLoss);
+  EXPECT_EQ(salvage_after_refusal().read_counter(), 0);
 }
 
-TEST_F(ForcedDependencyTest, NoticeAfterAForcedRecoveryListsNoSurvivingUpdate) {
+TEST_F(LostDependencyTest, NoNoticeListsASurvivingUpdate) {
   start_three_nodes();
-  const std::vector<TransactionId> ids =
-      execute_early({Minitransaction().add(0, 0, 1), Minitransaction().add(1, 0, 1)});
+  execute_early({Minitransaction().add(0, 0, 1), Minitransaction().add(1, 0, 1)});
   revert_node0_without_the_client();
-  EXPECT_THAT(acknowledge_notice(), testing::ElementsAre(ids[0]));
-  EXPECT_EQ(wait_until_durable(), StatusCode::kOk);
-  EXPECT_EQ(read_counter(0), 0);
-  EXPECT_EQ(read_counter(1), 1);
+  EXPECT_NE(wait_until_durable(), StatusCode::kOk);
+  EXPECT_FALSE(coordinator_->get_rollback_notice(session_id_).has_value());
+  const SalvageResult result = salvage_after_refusal();
+  EXPECT_EQ(result.read_counter(0), 0);
+  EXPECT_EQ(result.read_counter(1), 1);
 }
 
-TEST_F(ForcedDependencyTest, IncompleteUpdateIsReportedNeitherUndoneNorDurable) {
+TEST_F(LostDependencyTest, IncompleteUpdateIsReportedNeitherUndoneNorDurable) {
   start_three_nodes();
   execute_early({Minitransaction().add(0, 0, 1).add(1, 0, 1)});
   revert_node0_without_the_client();
-  EXPECT_EQ(execute(Minitransaction().add(1, 0, 1)).status.code(), StatusCode::kDataLoss);
-  EXPECT_EQ(wait_until_durable(), StatusCode::kDataLoss);
-  ASSERT_EQ(wait_until_durable(), StatusCode::kOk);
-  EXPECT_EQ(read_counter(1), 1);
+  EXPECT_FALSE(execute(Minitransaction().read(1, 0, 8)).committed);
+  EXPECT_NE(wait_until_durable(), StatusCode::kOk);
+  EXPECT_FALSE(coordinator_->get_rollback_notice(session_id_).has_value());
+  expect_refusal_and_update_on({1});
 }
 
 // The parameter is whether another node is absent.
-class CurrentLastDiskTest : public ForcedDependencyTest,
-                            public testing::WithParamInterface<bool> {};
+class CurrentLastDiskTest : public LostDependencyTest, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(, CurrentLastDiskTest, testing::Bool());
 
-TEST_P(CurrentLastDiskTest, LastDiskWithEveryPersistedRecordCausesAnOrdinaryRollback) {
+TEST_P(CurrentLastDiskTest, LastDiskWithEveryPersistedRecordIsNotProvablyComplete) {
   start_three_nodes(3);
   if (GetParam()) {
     for (const size_t index : {0, 1, 2}) get_replica(index, 2).kill();
   }
-  const std::vector<TransactionId> ids =
-      execute_early({Minitransaction().add(0, 0, 1).add(1, 0, 1)});
+  execute_early({Minitransaction().add(0, 0, 1).add(1, 0, 1)});
   world_.run_for(5ms);
   for (const size_t index : {1, 2}) {
     get_replica(index).kill();
@@ -268,12 +233,15 @@ TEST_P(CurrentLastDiskTest, LastDiskWithEveryPersistedRecordCausesAnOrdinaryRoll
     start_machine(get_replica(index));
   }
   revert_node0();
-  force_recovery({.ignores_absent_nodes = GetParam()});
-  EXPECT_EQ(acknowledge_notice(), ids);
-  EXPECT_EQ(read_counter(1), 0);
+  // The vote of node 0 may have been persisted on the two lost disks.
+  const SalvageResult result = salvage_after_refusal();
+  EXPECT_THAT(result.plan.attempts,
+              testing::ElementsAre(
+                  testing::Field(&AttemptReport::missing_node_ids, testing::ElementsAre(0))));
+  EXPECT_EQ(result.read_counter(0, 8), 1);
 }
 
-TEST_F(ForcedDependencyTest, RecoveryOnCurrentDisksLeavesNoOutcomeUnknown) {
+TEST_F(LostDependencyTest, ResumeOnCurrentDisksLeavesNoOutcomeUnknown) {
   start_three_nodes();
   SimulatedNetwork& network = world_.get_network();
   network.block_link(get_replica(0).address, application_process_.get_host_name());
@@ -287,13 +255,13 @@ TEST_F(ForcedDependencyTest, RecoveryOnCurrentDisksLeavesNoOutcomeUnknown) {
   get_replica(0, 2).kill();
   revert_node0();
   network.heal_partitions();
-  force_recovery();
+  expect_resume({&get_replica(0, 2)});
   wait_until([&] { return result.has_value(); });
   EXPECT_TRUE(result->committed) << result->status.message();
   for (const NodeId node_id : {0, 1}) EXPECT_EQ(read_counter(node_id), 1);
 }
 
-TEST_F(ForcedDependencyTest, OperatorCanReleaseTheLocksThatAwaitALostNode) {
+TEST_F(LostDependencyTest, SalvageClosesTheVotesThatAwaitALostNode) {
   start_three_nodes();
   get_replica(0).lose_power();
   coordinator_->execute(session_id_, Minitransaction().add(0, 0, 1).add(1, 0, 1), {},
@@ -303,13 +271,12 @@ TEST_F(ForcedDependencyTest, OperatorCanReleaseTheLocksThatAwaitALostNode) {
   get_replica(0).disk.restore_snapshot();
   format_directory(get_replica(0), config_.cluster_id);
   start_machine(get_replica(0));
-  wait_until_operator_is_needed();
-  EXPECT_EQ(execute_request(ForceRecovery{0}).code(), StatusCode::kFailedPrecondition);
-  force_recovery({.is_node_lost = true});
-  wait_until([&] { return get_replica(0, 1).get_status().lock_count == 0; });
+  EXPECT_EQ(salvage_after_refusal({.zeroed_node_ids = {0}}).read_counter(1), 0);
+  EXPECT_EQ(salvage_machines(world_, config_, machines_).status().code(),
+            StatusCode::kFailedPrecondition);
 }
 
-TEST_F(ForcedDependencyTest, OperatorCanReleaseTheBytesThatDependOnALostNode) {
+TEST_F(LostDependencyTest, SalvageKeepsTheBytesThatDependOnALostNode) {
   start_three_nodes();
   execute_early({Minitransaction().add(0, 0, 1).add(1, 0, 1)});
   get_replica(0).lose_power();
@@ -318,19 +285,18 @@ TEST_F(ForcedDependencyTest, OperatorCanReleaseTheBytesThatDependOnALostNode) {
   get_replica(0).disk.restore_snapshot();
   format_directory(get_replica(0), config_.cluster_id);
   start_machine(get_replica(0));
-  force_recovery({.is_node_lost = true});
-  EXPECT_EQ(read_counter(0), 0);
-  EXPECT_EQ(read_counter(1), 1);
+  const SalvageResult result = salvage_after_refusal({.zeroed_node_ids = {0}});
+  EXPECT_EQ(result.read_counter(0), 0);
+  EXPECT_EQ(result.read_counter(1), 1);
 }
 
-TEST_F(ForcedDependencyTest, NodeWithARecordCannotBeDeclaredLost) {
+TEST_F(LostDependencyTest, NodeWithARecordCannotBeZeroed) {
   start_three_nodes();
   increment_counter();
   world_.run_for(3s);
   revert_node0();
-  wait_until_operator_is_needed();
-  EXPECT_THAT(execute_request(ForceRecovery{.is_node_lost = true}).message(),
-              testing::HasSubstr("last_lsn="));
+  expect_refusal();
+  EXPECT_FALSE(salvage_machines(world_, config_, machines_, {.zeroed_node_ids = {0}}).ok());
 }
 
 }  // namespace
