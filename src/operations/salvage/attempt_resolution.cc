@@ -70,14 +70,33 @@ class AttemptResolver {
       }
     }
     if (kept_commit != nullptr) return finish_commit(parts, kept_commit->summary->votes);
-    if (choices_.aborted_attempts.contains(attempt_id) ||
-        !std::ranges::all_of(parts, [&](const Part& part) { return may_apply(part); })) {
-      return;
+    if (choices_.aborted_attempts.contains(attempt_id)) return;
+    if (std::ranges::all_of(parts, [&](const Part& part) { return may_apply(part); })) {
+      resolve_open_votes(attempt_id, parts);
+    } else if (std::ranges::any_of(parts,
+                                   [&](const Part& part) { return has_disputed_point(part); })) {
+      add_report(parts, AttemptDoubt::kUndecided, false, {});
     }
-    resolve_open_votes(attempt_id, parts);
+  }
+
+  // `attempts` are the ones for which resolve_attempt is called.
+  void report_local_commits(NodeId node_id, const std::map<AttemptId, Parts>& attempts) {
+    if (is_complete(node_id) || logs_[node_id].source == nullptr) return;
+    Decoder decoder(logs_[node_id].source->copy.local_commits);
+    for (LocalCommit commit; decoder.read(commit) && commit.lsn <= logs_[node_id].get_last_lsn();) {
+      if (!may_be_aborted(node_id, commit.lsn) || attempts.contains(commit.attempt_id)) continue;
+      plan_.attempts.push_back(
+          {.attempt_id = commit.attempt_id, .is_applied = true, .ranges = commit.ranges});
+    }
   }
 
  private:
+  // Returns whether a failover, of which no source may know, can have lost the surviving record.
+  bool may_be_aborted(NodeId node_id, Lsn lsn) const {
+    return !is_complete(node_id) &&
+           (lsn > logs_[node_id].persisted_lsn || evidence_.failure_log.is_lost(node_id, lsn));
+  }
+
   bool is_complete(NodeId node_id) const {
     return node_id < logs_.size() && plan_.nodes[node_id].is_complete();
   }
@@ -100,6 +119,14 @@ class AttemptResolver {
   bool has_lost_point(const Part& part) const {
     return std::ranges::any_of(part.get_points(),
                                [&](const Point& point) { return is_lost(point); });
+  }
+
+  // A node undoes or aborts the dependents of such a point, although they may be durable.
+  bool has_disputed_point(const Part& part) const {
+    return std::ranges::any_of(part.get_points(), [&](const Point& point) {
+      return evidence_.failure_log.is_lost(point.node_id, point.lsn) &&
+             evidence_.nodes[point.node_id].is_persisted(point.lsn);
+    });
   }
 
   bool may_apply(const Part& part) const {
@@ -134,8 +161,18 @@ class AttemptResolver {
         if (is_missing(point) && !is_complete(point.node_id)) missing_ids.insert(point.node_id);
       }
     }
-    if (missing_ids.empty()) return;
-    add_report(parts, AttemptDoubt::kMissingDependency, true, missing_ids);
+    const auto may_be_lost = [&](const Part& part) {
+      const AttemptSummary& summary = *part.summary;
+      return may_be_aborted(part.node_id,
+                            summary.vote_lsn != 0 ? summary.vote_lsn : summary.commit_lsn);
+    };
+    // A complete participant would have the failure entry that aborted the update.
+    const auto is_witness = [&](const VoteSummary& vote) { return is_complete(vote.node_id); };
+    if (!missing_ids.empty()) {
+      add_report(parts, AttemptDoubt::kMissingDependency, true, missing_ids);
+    } else if (std::ranges::any_of(parts, may_be_lost) && std::ranges::none_of(votes, is_witness)) {
+      add_report(parts, AttemptDoubt::kUndecided, true, {});
+    }
   }
 
   // Returns whether the node has every persisted record that followed its vote.
@@ -189,10 +226,12 @@ class AttemptResolver {
 void resolve_attempts(const MergedEvidence& evidence, std::span<const SurvivingLog> logs,
                       const SalvageChoices& choices, SalvagePlan& plan) {
   AttemptResolver resolver(evidence, logs, choices, plan);
-  for (const auto& [attempt_id, parts] : collect_parts(logs)) {
-    resolver.resolve_attempt(attempt_id, parts);
+  const std::map<AttemptId, Parts> attempts = collect_parts(logs);
+  for (const auto& [attempt_id, parts] : attempts) resolver.resolve_attempt(attempt_id, parts);
+  for (NodePlan& node : plan.nodes) {
+    resolver.report_local_commits(node.node_id, attempts);
+    std::ranges::sort(node.undone_commit_lsns, std::greater());
   }
-  for (NodePlan& node : plan.nodes) std::ranges::sort(node.undone_commit_lsns, std::greater());
 }
 
 }  // namespace minitx

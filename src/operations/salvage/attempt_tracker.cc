@@ -45,6 +45,14 @@ void AttemptTracker::add_commit(const AttemptId& attempt_id, Lsn lsn,
   attempt.votes = std::move(votes);
 }
 
+void AttemptTracker::add_local_commit(Lsn lsn, const CommitRecord& record) {
+  LocalCommit commit{record.attempt_id, lsn};
+  for (const ImageWrite& write : record.writes) {
+    commit.ranges.push_back({node_id_, write.offset, write.data.size()});
+  }
+  local_commits_ += encode(commit);
+}
+
 void AttemptTracker::add_speculative_commit(const SpeculativeCommits::Commit& commit) {
   AttemptSummary& attempt = get_attempt(commit.attempt_id);
   attempt.commit_lsn = commit.lsn;
@@ -84,9 +92,12 @@ Status AttemptTracker::apply_record(Lsn lsn, ByteView payload) {
   MINITX_RETURN_IF_ERROR(state_.apply_record(lsn, payload));
   CommitRecord& commit = commit_record_.commit;
   if (decode_record(payload, commit) || decode_record(payload, commit_record_)) {
-    if (commit.votes.size() <= 1) return {};
-    add_commit(commit.attempt_id, lsn, commit.votes);
-    close_attempt(commit.attempt_id, lsn);
+    if (commit.votes.size() > 1) {
+      add_commit(commit.attempt_id, lsn, commit.votes);
+      close_attempt(commit.attempt_id, lsn);
+    } else if (lsn > persisted_lsn_) {
+      add_local_commit(lsn, commit);
+    }
   } else if (AbortRecord abort; decode_record(payload, abort)) {
     get_attempt(abort.attempt_id).abort_lsn = lsn;
     close_attempt(abort.attempt_id, lsn);

@@ -20,6 +20,8 @@ class AttemptTracker {
   Status apply_record(Lsn lsn, ByteView payload);
   // Call this once, after the last record.
   std::vector<AttemptSummary> take_attempts();
+  // See CopySummary::local_commits.
+  Bytes take_local_commits() { return std::move(local_commits_); }
   // Returns the highest vote of an attempt that the tracker has dropped, or 0.
   Lsn get_dropped_lsn() const { return dropped_lsn_; }
 
@@ -27,6 +29,7 @@ class AttemptTracker {
   AttemptSummary& get_attempt(const AttemptId& attempt_id);
   void add_vote(const NodeState::OpenVote& open_vote);
   void add_commit(const AttemptId& attempt_id, Lsn lsn, std::vector<VoteSummary> votes);
+  void add_local_commit(Lsn lsn, const CommitRecord& record);
   void add_speculative_commit(const SpeculativeCommits::Commit& commit);
   void close_attempt(const AttemptId& attempt_id, Lsn lsn);
 
@@ -37,6 +40,7 @@ class AttemptTracker {
   std::map<AttemptId, AttemptSummary> attempts_;
   std::deque<AttemptId> closed_ids_;
   Lsn dropped_lsn_ = 0;
+  Bytes local_commits_;
   RecordPacker packer_;
   VoteCommitRecord commit_record_;  // The tracker reuses its capacity.
 };

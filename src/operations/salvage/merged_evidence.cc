@@ -67,6 +67,25 @@ void add_witness(const StoreEvidence& evidence, MergedEvidence& merged) {
   }
 }
 
+// Every election meets one member of a majority, so only the failure entry of an old disk can have
+// lost a record that a majority holds.
+void add_majority_records(NodeId node_id, MergedEvidence& merged) {
+  const NodeEvidence& node = merged.nodes[node_id];
+  std::map<Ballot, std::vector<Lsn>> ends_by_ballot;
+  for (const SourceSummary* source : node.sources) {
+    if (!node.find_replica_index(*source)) continue;
+    for (const Lsn lsn : source->copy.ballot_ends)
+      ends_by_ballot[get_lsn_ballot(lsn)].push_back(lsn);
+  }
+  const size_t majority_count = get_majority_count(node.config.replicas.size());
+  for (auto& [ballot, end_lsns] : ends_by_ballot) {
+    if (end_lsns.size() < majority_count) continue;
+    std::ranges::sort(end_lsns, std::greater());
+    const Lsn lsn = end_lsns[majority_count - 1];
+    if (is_data_loss(merged.failure_log, node_id, lsn)) add_persisted_lsn(node_id, lsn, merged);
+  }
+}
+
 bool is_persisted_lsn_final(NodeId node_id, const MergedEvidence& merged, size_t store_count) {
   const FailureEntry* entry = merged.failure_log.find_latest_entry(node_id);
   size_t count = 0;
@@ -85,6 +104,12 @@ Status check_known_node(NodeId node_id, const MergedEvidence& merged) {
 }
 
 }  // namespace
+
+std::optional<size_t> NodeEvidence::find_replica_index(const SourceSummary& source) const {
+  const auto replica = std::ranges::find(config.replicas, source.address, &ReplicaConfig::address);
+  if (replica == config.replicas.end()) return std::nullopt;
+  return replica - config.replicas.begin();
+}
 
 StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
                                         std::span<const SourceSummary> summaries) {
@@ -109,6 +134,7 @@ StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
   for (const SourceSummary& summary : summaries) add_witness(summary.evidence, merged);
   const size_t store_count = config.etcd_endpoints.empty() ? merged.manager_addresses.size() : 1;
   for (NodeId node_id = 0; node_id < merged.nodes.size(); ++node_id) {
+    add_majority_records(node_id, merged);
     merged.nodes[node_id].is_persisted_lsn_final =
         is_persisted_lsn_final(node_id, merged, store_count);
   }

@@ -21,6 +21,8 @@ struct NodeEvidence {
   // Half of the managers have stored the last persisted LSN of the node's latest primary.
   bool is_persisted_lsn_final = false;
 
+  // Returns std::nullopt if `source` is no member, and so counts toward no quorum.
+  std::optional<size_t> find_replica_index(const SourceSummary& source) const;
   // Returns whether a source has seen the record at `lsn` as persisted.
   bool is_persisted(Lsn lsn) const {
     const auto found = persisted_lsns.lower_bound(lsn);

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "manager/election.h"
+#include "manager/old_disk_detector.h"
 #include "protocol/data_loss.h"
 #include "storage/log_index.h"
 
@@ -42,7 +43,12 @@ class SourceChooser {
         failure_log_(evidence.failure_log),
         choices_(choices) {
     for (const SourceSummary* source : node_.sources) {
-      if (source->copy.get_last_lsn() != 0) logs_.push_back(remove_lost_records(*source));
+      if (source->copy.get_last_lsn() == 0) continue;
+      SurvivingLog& log = logs_.emplace_back(remove_lost_records(*source));
+      for (const Lsn lsn : node_.persisted_lsns) {
+        if (get_lsn_index(lsn) >= kRevertedBallotIndex) continue;
+        log.persisted_lsn = std::max(log.persisted_lsn, log.find_record_up_to(lsn));
+      }
     }
   }
 
@@ -129,17 +135,12 @@ class SourceChooser {
            });
   }
 
-  size_t find_replica_index(const SurvivingLog& log) const {
-    const std::vector<ReplicaConfig>& replicas = node_.config.replicas;
-    return std::ranges::find(replicas, log.source->address, &ReplicaConfig::address) -
-           replicas.begin();
-  }
-
   // Ties go to the node's first replica, which spreads the exports over the hosts.
   const SurvivingLog& find_best_log() const {
     const SurvivingLog* best = &*std::ranges::max_element(logs_, {}, [&](const SurvivingLog& log) {
-      return std::tuple(has_valid_image(log), log.get_last_lsn(), log.source->problem.empty(),
-                        kMaxReplicaCount - find_replica_index(log));
+      return std::tuple(
+          has_valid_image(log), log.get_last_lsn(), log.source->problem.empty(),
+          kMaxReplicaCount - node_.find_replica_index(*log.source).value_or(kMaxReplicaCount));
     });
     // An election among old disks can have started a higher ballot that has no data.
     for (const SurvivingLog& log : logs_) {
@@ -164,14 +165,14 @@ class SourceChooser {
       evidence.destroyed_addresses.insert(address);
     }
     for (const SurvivingLog& log : logs_) {
-      const size_t index = find_replica_index(log);
+      const std::optional<size_t> index = node_.find_replica_index(*log.source);
       const bool is_covered =
           log.get_last_lsn() <= chosen.get_last_lsn() || has_all_data_of(chosen, log);
-      if (index == reports.size() || !log.source->problem.empty() || !is_covered) continue;
-      reports[index].status = {.role = ReplicaRole::kRecovering,
-                               .is_fenced = true,
-                               .is_intact = true,
-                               .last_lsn = log.source->copy.get_last_lsn()};
+      if (!index || !log.source->problem.empty() || !is_covered) continue;
+      reports[*index].status = {.role = ReplicaRole::kRecovering,
+                                .is_fenced = true,
+                                .is_intact = true,
+                                .last_lsn = log.source->copy.get_last_lsn()};
     }
     return find_quorum(evidence, classify_copies(evidence)) != QuorumKind::kNone;
   }
@@ -209,7 +210,24 @@ class SourceChooser {
     if (!chosen.source->copy.damaged_ranges.empty()) {
       problems.emplace_back("the checkpoint is damaged, so some ranges hold zeros or old bytes");
     }
+    if (!problems.empty()) add_failure_entry_doubts(chosen, problems);
     return problems;
+  }
+
+  // Without a complete copy, nothing shows whether a failure entry came from an old disk.
+  void add_failure_entry_doubts(const SurvivingLog& chosen,
+                                std::vector<std::string>& problems) const {
+    if (const Lsn lsn = chosen.source->copy.get_last_lsn(); lsn != chosen.get_last_lsn()) {
+      problems.push_back(fmt::format(
+          "records that a failover has aborted are omitted: last_lsn={:#x} omitted_lsn={:#x}",
+          chosen.get_last_lsn(), lsn));
+    }
+    for (const Lsn lsn : chosen.ballot_ends) {
+      if (get_lsn_index(lsn) == 0 || !failure_log_.is_lost(node_id_, lsn)) continue;
+      problems.push_back(fmt::format(
+          "records that a failover has aborted are kept, since they may be durable: kept_lsn={:#x}",
+          lsn));
+    }
   }
 
   std::string describe_logs() const {

@@ -11,6 +11,8 @@ struct SurvivingLog {
   // The pointer is null for a node without a copy.
   const SourceSummary* source = nullptr;
   std::vector<Lsn> ballot_ends;
+  // The last record that some source has seen as persisted.
+  Lsn persisted_lsn = 0;
 
   Lsn get_last_lsn() const { return ballot_ends.empty() ? 0 : ballot_ends.back(); }
   // Returns the last record up to `lsn` in the ballot of `lsn`, or 0.

@@ -81,7 +81,8 @@ StatusOr<SourceSummary> summarize_replica(const ClusterProcess& process, Disk& d
       .image_bytes = image.get_size(),
       .export_bytes = estimate_export_bytes(manifest, image),
       .attempts = tracker.take_attempts(),
-      .unlisted_lsn = std::max(tracker.get_dropped_lsn(), manifest.anchor.checkpoint_lsn)};
+      .unlisted_lsn = std::max(tracker.get_dropped_lsn(), manifest.anchor.checkpoint_lsn),
+      .local_commits = tracker.take_local_commits()};
   if (options.verifies_checkpoint) summary.copy.damaged_ranges = find_damaged_ranges(copy, node_id);
   StoreEvidence& evidence = summary.evidence;
   evidence.failure_entries = copy_entries_after(state.get_failure_log(), 0);

@@ -38,6 +38,14 @@ struct AttemptSummary {
                 ranges)
 };
 
+// A commit with one participant.
+struct LocalCommit {
+  AttemptId attempt_id;
+  Lsn lsn = 0;
+  std::vector<NodeRange> ranges;
+  MINITX_COMPACT_FIELDS(attempt_id, lsn, ranges)
+};
+
 struct CopySummary {
   // StoredCopy::compute_fingerprint, or 0 if the directory has no copy.
   uint64_t fingerprint = 0;
@@ -55,8 +63,11 @@ struct CopySummary {
   // one whose vote follows `unlisted_lsn`.
   std::vector<AttemptSummary> attempts;
   Lsn unlisted_lsn = 0;
+  // The encoding of each LocalCommit after the copy's own persisted LSN. They are many, and the
+  // plan decodes only those of an incomplete node.
+  Bytes local_commits;
   MINITX_FIELDS(fingerprint, ballot_ends, consistent_lsn, terms, image_bytes, export_bytes,
-                damaged_ranges, attempts, unlisted_lsn)
+                damaged_ranges, attempts, unlisted_lsn, local_commits)
 
   Lsn get_last_lsn() const { return ballot_ends.empty() ? 0 : ballot_ends.back(); }
 };

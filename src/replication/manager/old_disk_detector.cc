@@ -8,13 +8,6 @@
 #include "base/safety_rules.h"
 
 namespace minitx {
-namespace {
-
-// A persisted LSN with at least this index is the stored proof that its ballot was reverted. No log
-// has such a record, so every election and every later failure entry lacks it.
-constexpr uint64_t kRevertedBallotIndex = kMaxLsnIndex - 1;
-
-}  // namespace
 
 OldDiskDetector::OldDiskDetector(const ManagerOptions& options, Scheduler& scheduler,
                                  StateKeeper& keeper, WitnessRegistry& witnesses)

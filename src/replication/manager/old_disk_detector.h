@@ -14,6 +14,10 @@
 
 namespace minitx {
 
+// A persisted LSN with at least this index is the stored proof that its ballot was reverted. No log
+// has such a record, so every election and every later failure entry lacks it.
+inline constexpr uint64_t kRevertedBallotIndex = kMaxLsnIndex - 1;
+
 // Precondition of all methods but verify_claim: `node_id` was passed to add_node.
 class OldDiskDetector {
  public:

@@ -70,11 +70,15 @@ class ReturningDisksTest : public RecoveryCluster {
   // The disks do not show the abort, so the salvage must name the attempt, and abort it on request.
   void expect_salvage_reports_the_update(uint64_t previous_counter = 0) {
     SalvageChoices choices = choose_first_replicas();
-    EXPECT_THAT(
-        salvage_after_refusal(choices).plan.attempts,
-        testing::ElementsAre(testing::Field(&AttemptReport::kind, AttemptDoubt::kUndecided)));
+    // The report also has the commits that a failure entry of the other history has lost.
+    const std::vector<AttemptReport> attempts = salvage_after_refusal(choices).plan.attempts;
+    EXPECT_THAT(attempts,
+                testing::Each(testing::Field(&AttemptReport::kind, AttemptDoubt::kUndecided)));
     choices.aborts_undecided = true;
-    expect_counters(salvage_cluster(choices), previous_counter);
+    const SalvageResult result = salvage_cluster(choices);
+    EXPECT_EQ(result.plan.attempts.size(), attempts.size());
+    EXPECT_EQ(std::ranges::count(result.plan.attempts, false, &AttemptReport::is_applied), 1);
+    expect_counters(result, previous_counter);
   }
 
   uint64_t read_equal_counters() {

@@ -157,6 +157,7 @@ TEST(SalvagePlanTest, ChoosesTheSourceOfEachNode) {
       {"highest ballot", "0 from b to 2.1",
        [](Sources& sources) {
          sources.get_copy(0, 1).ballot_ends = {make_first_lsn(50), make_lsn(2, 1)};
+         sources.get_copy(0, 2).ballot_ends = {make_first_lsn(50), make_lsn(2, 0)};
          sources.add_entry({0, 2, make_first_lsn(50)});
        }},
       {"tail of a deposed primary", "0 from a to 1.50; 0 incomplete",
@@ -168,6 +169,11 @@ TEST(SalvagePlanTest, ChoosesTheSourceOfEachNode) {
        [](Sources& sources) {
          add_second_history(sources);
          sources.keep_only_first_copy(0);
+       }},
+      {"failure entry that a majority contradicts", "0 incomplete",
+       [](Sources& sources) {
+         sources.get_copy(0, 2) = {};
+         sources.add_entry({0, 2, make_first_lsn(50)});
        }},
       {"higher ballot without data", "",
        [](Sources& sources) {
@@ -350,6 +356,30 @@ TEST(SalvagePlanTest, ReportsEveryAttemptThatAnIncompleteNodeLeavesInDoubt) {
          sources.add_commit(90);
          sources.add_vote(1);
          sources.add_entry({1, 2, make_first_lsn(50)});
+       }},
+      {"commit that the failure entry of an old disk has undone",
+       "1 incomplete; undecided omitted []",
+       [](Sources& sources) {
+         sources.add_commit(90).abort_lsn = make_first_lsn(99);
+         sources.add_vote(1);
+         sources.add_entry({1, 2, make_first_lsn(50)});
+         sources.get_replica(1).evidence.known_lsns = {{1, make_first_lsn(90)}};
+       }},
+      {"local commits before and after the persisted LSN", "1 incomplete; undecided applied []",
+       [](Sources& sources) {
+         for (const NodeId node_id : {0, 1}) {
+           sources.get_copy(node_id).local_commits =
+               encode(LocalCommit{{5, 1}, make_first_lsn(80)}) +
+               encode(LocalCommit{{5, 2}, make_first_lsn(81)});
+         }
+         sources.get_manager_evidence().known_lsns = {{1, make_first_lsn(80)}};
+       }},
+      {"commit of unpersisted votes without a complete participant",
+       "0 incomplete; 1 incomplete; 1 commits; undecided applied []",
+       [](Sources& sources) {
+         sources.keep_only_first_copy(0);
+         sources.add_commit(90);
+         sources.add_vote(1);
        }},
       {"revocation that a failure entry has lost", "1 from a to 1.92; 1 incomplete; 1 commits",
        [](Sources& sources) {
