@@ -89,7 +89,7 @@ class Run:
     def check_requirements(self, fault: Fault) -> bool:
         """Returns whether `fault` can run. One that lacks only privileges counts as skipped."""
         missing = set(fault.requirements) - self.cluster.get_capabilities()
-        if missing and not missing & {"replicas", "managers"}:
+        if missing and missing <= {"network", "disk"}:
             self.report.skipped_faults.append(fault.name)
         return not missing
 

@@ -92,6 +92,7 @@ class Cluster:
             "disk": self._use_fault_disks,
             "replicas": self.options.replica_count > 1,
             "managers": self.options.manager_count > 1 and not self.options.use_etcd,
+            "manager_disks": not self.options.use_etcd,
         }
         return {name for name, is_available in available.items() if is_available}
 

@@ -57,7 +57,7 @@ void ClientSession::submit_operations() {
 
 void ClientSession::submit_final_read() {
   Operation& operation = create_operation();
-  workload_.generator.generate_final_read(operation);
+  generate_final_read(state_.layout, state_.scenario.node_count, operation);
   submit_operation(operation);
 }
 

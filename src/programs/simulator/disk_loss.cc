@@ -8,6 +8,7 @@
 
 #include "protocol/message_channel.h"
 #include "simulator/fault_script.h"
+#include "simulator/salvage_tool.h"
 
 namespace minitx::simulator {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kRestartTimeout = 10s;
 // A node that may wait gets this long to serve wrongly, after the managers' adoption_timeout.
 constexpr Duration kObservationTime = 500ms;
 constexpr Duration kCommandInterval = 300ms;
+// Of a replica in a healthy cluster, behind the majority.
+constexpr Duration kMaxSyncLag = 100ms;
 
 enum class DiskFault : uint8_t {
   kNone,
@@ -80,6 +83,7 @@ class DiskLoss : FaultScript {
   void run() {
     if (!wait_until_intact()) return;
     const Snapshots old_disks = take_snapshots(cluster_.get_hosts());
+    const WorldTime copy_time = state_.world.get_time() - kMaxSyncLag;
     advance_watermarks();
     if (!wait_until_intact()) return;
     draw_faults();
@@ -91,10 +95,15 @@ class DiskLoss : FaultScript {
         fault->host->get_disk().restore_snapshot();
       }
     }
+    const SalvageRequest salvage{
+        .must_be_lossless = std::ranges::all_of(nodes_, &NodeFaults::has_half_of_disks),
+        .copy_time = copy_time};
+    state_.report_violation(check_salvage(state_, cluster_, salvage));
     for (const DiskFault kind : {kNone, kEmpty, kReverted}) start_hosts(select_hosts(kind));
     check_restart();
     start_hosts(select_hosts(kAbsent));
     resume_nodes(current_disks);
+    state_.report_violation(check_salvage(state_, cluster_, salvage));
     return_disks(current_disks);
   }
 

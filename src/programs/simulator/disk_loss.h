@@ -8,9 +8,10 @@
 namespace minitx::simulator {
 
 // Most of the faulty disks belong to `node_id`. Reports a violation if a node serves without a
-// persisted record, or waits although the restart rule or `resume` must let it serve. A node that
-// rightly waits gets its disks back, so that the other checkers expect no loss.
-// Runs the world. Precondition: no fault is active, and the membership has never changed.
+// persisted record, or waits although the restart rule or `resume` must let it serve, or if a
+// salvage differs from its report. A node that rightly waits gets its disks back, so that the other
+// checkers expect no loss. Runs the world. Precondition: no fault is active, and the membership has
+// never changed.
 void lose_disks(SimulationState& state, SimulatedCluster& cluster, SimulatedClients& clients,
                 NodeId node_id);
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "simulator/fault_script.h"
+#include "simulator/salvage_tool.h"
 
 namespace minitx::simulator {
 namespace {
@@ -16,8 +17,10 @@ class DivergedHistory : FaultScript {
 
   void run(NodeId node_id) {
     if (!wait_until_intact()) return;
-    const std::vector returning_hosts = {
-        state_.random.draw_element(cluster_.get_replicas(node_id)).get()};
+    const auto& replicas = cluster_.get_replicas(node_id);
+    const size_t index = state_.random.draw_index(replicas.size());
+    const std::vector returning_hosts = {replicas[index].get()};
+    const std::string chosen_address = replicas[(index + 1) % replicas.size()]->get_address();
     save_cluster();
     continue_history();
     const Snapshots abandoned_disks = take_snapshots(returning_hosts);
@@ -27,6 +30,8 @@ class DivergedHistory : FaultScript {
     spdlog::debug("return an abandoned history on {}", returning_hosts[0]->get_name());
     save_cluster();
     restore_snapshots(returning_hosts, abandoned_disks);
+    state_.report_violation(
+        check_salvage(state_, cluster_, {.choices = {.chosen_addresses = {chosen_address}}}));
     start_hosts(cluster_.get_hosts());
     const auto has_stopped = [&] {
       const WaitKind kind = get_node_status(node_id).wait_kind;

@@ -52,12 +52,12 @@ void OperationGenerator::generate_retry(Operation& operation, const Operation& f
   operation.options = failed.options;
 }
 
-void OperationGenerator::generate_final_read(Operation& operation) const {
-  for (NodeId node_id = 0; node_id < add_counts_.size(); ++node_id) {
+void generate_final_read(const Layout& layout, uint32_t node_count, Operation& operation) {
+  for (NodeId node_id = 0; node_id < node_count; ++node_id) {
     for (size_t index = 0; index < kRegionKindCount; ++index) {
       const auto region = static_cast<RegionKind>(index);
       const uint32_t cell_count =
-          region == RegionKind::kReceipts ? operation.id + 1 : layout_.get_cell_count(region);
+          region == RegionKind::kReceipts ? operation.id + 1 : layout.get_cell_count(region);
       operation.accesses.push_back({AccessKind::kRead, {node_id, region, 0, cell_count}});
     }
   }

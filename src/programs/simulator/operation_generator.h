@@ -31,8 +31,6 @@ class OperationGenerator {
                           std::vector<Access>& possible_frees);
   // Repeats the register accesses of `failed`, with the latest known values as expected values.
   void generate_retry(Operation& operation, const Operation& failed);
-  // Reads every region of every node, and the receipts of all earlier operations.
-  void generate_final_read(Operation& operation) const;
   Minitransaction build_minitransaction(const Operation& operation);
   // Remembers the register values that the result of `operation` shows, for later compares.
   void learn_values(const Operation& operation);
@@ -73,5 +71,8 @@ std::vector<const Access*> find_accesses(const Operation& operation, AccessKind 
 inline bool is_register_region(RegionKind region) {
   return region == RegionKind::kNarrowRegisters || region == RegionKind::kWideRegisters;
 }
+
+// Adds a read of every region, and of the receipts up to that of `operation`.
+void generate_final_read(const Layout& layout, uint32_t node_count, Operation& operation);
 
 }  // namespace minitx::simulator

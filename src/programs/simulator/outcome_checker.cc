@@ -46,7 +46,7 @@ StatusOr<Outcome> read_receipts(const Layout& layout, const History& history,
   size_t applied_count = 0;
   for (const NodeId node_id : operation.receipt_node_ids) {
     const ByteView receipt = get_receipt(layout, history, node_id, operation.id);
-    const uint64_t marker = decode_integer(receipt.substr(0, kReceiptMarkerBytes));
+    const uint64_t marker = get_receipt_marker(layout, history, node_id, operation.id);
     if (marker > 1) return report_operation("applied_twice", operation);
     if (marker == 0 && receipt.find_first_not_of('\0') != ByteView::npos) {
       return report_operation("partial_commit", operation);
@@ -178,6 +178,11 @@ bool has_failed_shape(const Operation& operation) {
 }
 
 }  // namespace
+
+uint64_t get_receipt_marker(const Layout& layout, const History& history, NodeId node_id,
+                            OperationId id) {
+  return decode_integer(get_receipt(layout, history, node_id, id).substr(0, kReceiptMarkerBytes));
+}
 
 Status check_result_shape(const Layout& layout, const Operation& operation) {
   if (!(operation.is_committed() ? has_committed_shape(operation) : has_failed_shape(operation))) {

@@ -16,6 +16,10 @@ struct Outcome {
   std::vector<std::vector<uint64_t>> allocations;
 };
 
+// Returns how often the final read shows operation `id` as applied on `node_id`.
+uint64_t get_receipt_marker(const Layout& layout, const History& history, NodeId node_id,
+                            OperationId id);
+
 // Checks that the result of the acknowledged `operation` matches its items.
 Status check_result_shape(const Layout& layout, const Operation& operation);
 

@@ -26,6 +26,7 @@ from promises.faults.processes import (
     restart_host_gracefully, step_wall_clock,
 )
 from promises.faults.promotions import promote_damaged_follower, promote_follower_on_disk
+from promises.faults.salvage import salvage_old_disks, salvage_sound_disks
 from promises.faults.schedules import SCHEDULES
 
 FAULTS = [
@@ -78,5 +79,7 @@ FAULTS = [
     Fault(empty_and_revert_disks, ("replicas", "network", "disk"), must_be_first=True),
     Fault(destroy_follower_disks, ("replicas", "disk"), must_be_first=True),
     Fault(destroy_current_disks, ("replicas", "network", "disk"), must_be_first=True),
+    Fault(salvage_sound_disks, ("disk", "manager_disks"), must_be_first=True),
+    Fault(salvage_old_disks, ("disk", "manager_disks"), must_be_first=True),
 ]
 ALL_FAULTS = FAULTS + SCHEDULES

@@ -61,7 +61,7 @@ class FaultContext:
 @dataclass(frozen=True)
 class Fault:
     function: Callable[[FaultContext], Steps]
-    # Any of "network", "disk", "replicas" and "managers".
+    # Any of "network", "disk", "replicas", "managers" and "manager_disks".
     requirements: tuple[str, ...] = ()
     # Destroys a disk, or waits for the cluster. Only the first fault of an episode may.
     must_be_first: bool = False

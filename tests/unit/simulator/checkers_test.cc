@@ -5,6 +5,7 @@
 #include "simulator/backup_checker.h"
 #include "simulator/operation_generator.h"
 #include "simulator/order_checker.h"
+#include "simulator/salvage_checker.h"
 
 namespace minitx::simulator {
 namespace {
@@ -83,11 +84,15 @@ class CheckersTest : public testing::Test {
   }
   static Bytes encode_value(OperationId id) { return encode(static_cast<uint16_t>(id)); }
 
+  void append_final_read() {
+    Operation& final_read = append_commit({});
+    generate_final_read(layout_, kNodeCount, final_read);
+    final_read.result->reads = read_images(final_read, images_);
+  }
+
   // Appends the final read, and returns the name of the failed check, or "".
   std::string find_violation() {
-    Operation& final_read = append_commit({});
-    OperationGenerator(layout_, {}, kNodeCount, random_).generate_final_read(final_read);
-    final_read.result->reads = read_images(final_read, images_);
+    append_final_read();
     const auto outcomes = check_outcomes(layout_, history_);
     const Status status =
         outcomes.ok() ? check_serial_order(layout_, history_, *outcomes) : outcomes.status();
@@ -310,6 +315,48 @@ TEST_F(CheckersTest, RejectsBackupWithoutEarlierUpdateOfSession) {
   const uint32_t session_index = write_register(kRegister0).session_index;
   write_register(kRegister1).session_index = session_index;
   EXPECT_EQ(find_backup_violation({empty_image, images_[1]}), "backup_lacks_dependency");
+}
+
+// Node 0 is complete, and node 1 is not.
+class SalvageCheckerTest : public CheckersTest {
+ protected:
+  std::string find_salvage_violation(WorldTime copy_time = 0s) {
+    if (history_.operations.size() == 1) append_final_read();
+    return get_check_name(check_salvaged_state(layout_, history_, plan_, copy_time));
+  }
+
+  void list_update() {
+    const uint64_t offset = layout_.get_offset({1, RegionKind::kReceipts, update_.id});
+    plan_.attempts.push_back({.ranges = {{1, offset, kReceiptMarkerBytes}}});
+  }
+
+  Operation& update_ =
+      append_commit({{AccessKind::kWrite, kRegister0}, {AccessKind::kWrite, kRegister1}});
+  SalvagePlan plan_{
+      .nodes = {{.source_address = "a:1"}, {.source_address = "b:1", .problems = {"old"}}}};
+};
+
+TEST_F(SalvageCheckerTest, CompleteNodeMayLackOnlyAListedUpdate) {
+  set_marker(update_, 0, 0);
+  EXPECT_EQ(find_salvage_violation(), "salvage_omits_missing_update");
+  list_update();
+  EXPECT_EQ(find_salvage_violation(), "");
+}
+
+TEST_F(SalvageCheckerTest, AppliedAbortMustBeListed) {
+  update_.result = TransactionResult{.status = {StatusCode::kAborted, "timeout"}};
+  EXPECT_EQ(find_salvage_violation(), "salvage_omits_aborted_update");
+  list_update();
+  EXPECT_EQ(find_salvage_violation(), "");
+}
+
+TEST_F(SalvageCheckerTest, IncompleteNodeMayLackOnlyUpdatesAfterItsCopy) {
+  update_.result->durable = true;
+  set_marker(update_, 1, 0);
+  EXPECT_EQ(find_salvage_violation(), "");
+  EXPECT_EQ(find_salvage_violation(update_.result_time + 1ms), "salvage_lacks_stored_update");
+  plan_.nodes[1].problems.clear();
+  EXPECT_EQ(find_salvage_violation(), "partial_commit");
 }
 
 }  // namespace

@@ -54,6 +54,8 @@ TEST(SimulationTest, DiskLossSeedsPassAndReachEachRemedy) {
                          .simulation = {.profile = get_profiles().at("disk_loss")}});
   EXPECT_GT(counters.resumed_node_count, kQuickSeedCount / 20);
   EXPECT_GT(counters.sole_survivor_count, 0);
+  EXPECT_GT(counters.lossless_salvage_count, kQuickSeedCount / 20);
+  EXPECT_GT(counters.lossy_salvage_count, kQuickSeedCount / 20);
 }
 
 TEST(SimulationTest, SeedReproducesRun) {

@@ -1,0 +1,31 @@
+"""The salvage check accepts what a report explains, and rejects each planted violation."""
+
+import pytest
+
+from promises import layout
+from promises.checks.salvage import check_lossy_salvage
+from promises.history import Item
+from promises.model import Model
+
+NODES = [{"node_id": 0, "is_complete": True}, {"node_id": 1, "is_complete": False}]
+ATTEMPT = {"ranges": [{"node_id": 1, "offset": layout.get_slot_offset(0), "length": 1}]}
+
+
+@pytest.mark.parametrize("status, applied_nodes, attempts, is_before_copy, expected_checks", [
+    ("committed", [0], [], False, []),
+    ("committed", [0], [ATTEMPT], True, ["salvage_durable"]),
+    ("committed", [1], [], False, ["salvage_unlisted"]),
+    ("committed", [1], [ATTEMPT], False, []),
+    ("aborted", [0, 1], [], False, ["salvage_unlisted"]),
+    ("aborted", [0, 1], [ATTEMPT], False, []),
+])
+def test_report_must_explain_the_state(
+    status, applied_nodes, attempts, is_before_copy, expected_checks
+):
+    model = Model()
+    items = [Item("write", node_id, 1) for node_id in range(2)]
+    model.execute_items(0, *items, applied_nodes=applied_nodes, status=status)
+    copy_time = model.time + 1 if is_before_copy else 0.0
+    report = {"nodes": NODES, "attempts": attempts}
+    violations = check_lossy_salvage(model.get_history(), report, copy_time)
+    assert [violation.check for violation in violations] == expected_checks
