@@ -198,9 +198,8 @@ def promote_last_followers(context: FaultContext) -> None:
         for node_id, primary in enumerate(context.primaries)
     ]
     for primary, follower in pairs:
-        force_promotion(context, primary, follower)
-    for primary, follower in pairs:
-        wait_for_successor(context.cluster, primary)
+        with force_promotion(context, primary, follower):
+            wait_for_successor(context.cluster, primary)
         role = context.cluster.get_replica_status(follower).get("role")
         context.coverage["compared_follower_images"] += role == "primary"
 

@@ -1,14 +1,23 @@
 """Failovers to a follower that keeps its image on disk."""
 
+import contextlib
+import functools
+from collections.abc import Iterator
+
 from promises import layout
 from promises.disk import flip_bits
+from promises.environment import wait_until
 from promises.faults.context import FaultContext, Steps, kill_servers
 from promises.faults.waits import wait_for_successor
 from promises.server import Server
 
 
-def force_promotion(context: FaultContext, primary: Server, successor: Server) -> None:
-    """Kills `primary` at a time when `successor` has a longer log than the other follower."""
+@contextlib.contextmanager
+def force_promotion(context: FaultContext, primary: Server, successor: Server) -> Iterator[None]:
+    """Kills `primary` at a time when `successor` has a longer log than the other follower.
+
+    After the exit, the proxy of the primary's host can deliver the records that this one lacks.
+    """
     assert primary.node_id is not None
     cluster = context.cluster
     followers = set(cluster.get_replicas(primary.node_id)) - {primary, successor}
@@ -17,6 +26,7 @@ def force_promotion(context: FaultContext, primary: Server, successor: Server) -
         cluster.run_command("exec", f"add {primary.node_id} {layout.UNUSED_OFFSET} 1")
         kill_servers(context, [primary])
         primary.wait_for_exit()
+        yield
 
 
 def get_last_follower(context: FaultContext, node_id: int) -> Server:
@@ -29,8 +39,8 @@ def promote_follower_on_disk(context: FaultContext) -> Steps:
     primary = context.primaries[context.focus_node_id]
     follower = get_last_follower(context, context.focus_node_id)
     statistics = context.cluster.get_replica_status(follower).get("statistics", {})
-    force_promotion(context, primary, follower)
-    wait_for_successor(context.cluster, primary)
+    with force_promotion(context, primary, follower):
+        wait_for_successor(context.cluster, primary)
     is_promoted = context.cluster.get_replica_status(follower).get("role") == "primary"
     is_on_disk = statistics.get("unloaded_bytes", 0) > 0
     context.coverage["promotions_from_disk"] += is_promoted and is_on_disk
@@ -47,6 +57,12 @@ def promote_damaged_follower(context: FaultContext) -> Steps:
     follower.send_disk_command("freeze")
     positions = flip_bits(follower.backing_directory, context.generator, 8, "extents")
     follower.send_disk_command("heal")
-    force_promotion(context, primary, follower)
+    get_status = functools.partial(context.cluster.get_node_status, context.focus_node_id)
+    ballot = get_status()["ballot"]
+    with force_promotion(context, primary, follower):
+        wait_until(
+            lambda: get_status().get("ballot", 0) > ballot,
+            f"an election after ballot={ballot}",
+        )
     yield f"{primary.name} successor={follower.name} {' '.join(positions)}"
     primary.start_process()
