@@ -5,6 +5,7 @@
 #include "control/administration_messages.h"
 #include "control/backup_messages.h"
 #include "control/control_messages.h"
+#include "control/membership_messages.h"
 #include "protocol/channel.h"
 #include "protocol/data_loss.h"
 #include "replica/replication_messages.h"
@@ -39,14 +40,13 @@ MessageFormats create_transaction_formats() {
 
 const MessageFormats& get_formats() {
   static const MessageFormats formats = [] {
-    MessageFormats result =
-        create_plain_formats<Hello, SubscriptionProbe, Refusal, FailureEntries, Membership,
-                             ManagerAddresses, Lead, Follow, BeginCopy, BeginLog, Append,
-                             AppendReply, DiscardOldData, Depose, Registration, Report,
-                             CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport,
-                             DataLossClaim, GetReplicaState, ReplicaState, GetReplicaStatus,
-                             GetClusterStatus, ReplaceReplica, AddNodes, EnlargeNode, AppendMarker,
-                             RecordManagers, SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
+    MessageFormats result = create_plain_formats<
+        Hello, SubscriptionProbe, Refusal, FailureEntries, Membership, ManagerAddresses, Lead,
+        Follow, BeginCopy, BeginLog, Append, AppendReply, DiscardOldData, Depose, Registration,
+        Report, CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport, DataLossClaim,
+        GetReplicaState, ReplicaState, GetReplicaStatus, GetClusterStatus, ReplaceReplica, AddNodes,
+        EnlargeNode, AppendMarker, AddManagers, MembershipSynced, GetReplicaMembership,
+        ReplicaMembership, SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
     result.merge(
         create_transaction_formats<Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch,
                                    Watermark, Blocking, ExpediteVote, RunPrepare, ProgressRequest,

@@ -136,6 +136,20 @@ def test_salvage_of_a_forced_cluster_doubts_only_its_open_votes(allocate_cluster
     assert describe_nodes(target) == load_expected_state(cluster.directory)["nodes"]
 
 
+def test_directories_adopt_their_address_and_confirm_empty_managers(released_cluster):
+    cluster = released_cluster
+    for directory in cluster.directory.glob("manager-?"):
+        shutil.rmtree(directory)
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert describe_nodes(cluster) == load_expected_state(cluster.directory)["nodes"]
+    replica = cluster.get_primary(0)
+    cluster.stop()
+    result = run_minitx("release", replica["data_directory"], "--to", replica["address"],
+                        check=False)
+    assert "already belongs to that address" in result.stderr
+
+
 def test_diverged_failure_logs_merge(allocate_cluster, replica_count):
     cluster = extract_cluster(DIVERGED_ARCHIVE, replica_count, allocate_cluster())
     for old_value, new_value in [("new", "end"), ("end", "new")]:

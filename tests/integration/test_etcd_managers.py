@@ -247,6 +247,23 @@ def delete_etcd_keys(address, prefix):
     connection.close()
 
 
+def test_the_membership_survives_the_loss_of_etcds_keys(cluster, counter, hosts):
+    old_text = cluster.cluster_file.read_text()
+    cluster.stop("--manager", 0, "--kill")
+    wait_for_leader_pid(cluster)
+    cluster.run("replace", "--manager", 0, "--with", hosts[1], "--no-start")
+    cluster.run("enlarge", "--size", "2GiB")
+    cluster.stop("--kill")
+    delete_etcd_keys(f"{hosts[0]}:7379", prefix="/")
+    cluster.cluster_file.write_text(old_text)
+    for selection in [("--manager", 1), ("--node", 0), ("--node", 1)]:
+        cluster.start(*selection)
+    counter.commit_increment()
+    assert [node["size_bytes"] for node in cluster.get_status()["nodes"]] == [2 << 30] * 2
+    result = cluster.run("replace", "--manager", 2, "--with", hosts[0], check=False)
+    assert "lists a replaced manager" in result.stderr
+
+
 def test_a_repeated_restore_is_refused_or_serves(start_cluster, allocate_cluster, hosts,
                                                  etcd_members):
     source, target = start_cluster(node_count=1, replica_count=1), allocate_cluster()
@@ -254,13 +271,13 @@ def test_a_repeated_restore_is_refused_or_serves(start_cluster, allocate_cluster
     source.run("backup", "--output", backup_directory)
     run_minitx("init", "--dir", target.directory, "--data-root", data_root, "--nodes", 1,
                "--hosts", ",".join(hosts), "--etcd", f"http://{hosts[0]}:7379", "--for-restore")
-    # The first host has written to etcd before the others restore.
-    target.run("restore", "--from", backup_directory, "--host", hosts[0])
-    target.run("up", "--host", hosts[0], check=False)
+    # The first two hosts have written to etcd before the third restores.
+    for host in hosts[:2]:
+        target.run("restore", "--from", backup_directory, "--host", host)
+        target.run("up", "--host", host, check=False)
     wait_for_leader_pid(target)
     wait_until(lambda: target.get_status()["failure_epoch"] > 0, "the backup's failure entries")
-    for host in hosts[1:]:
-        target.run("restore", "--from", backup_directory, "--host", host)
+    target.run("restore", "--from", backup_directory, "--host", hosts[2])
     target.start()
     target.run("write", 0, 0, "x", "--timeout", f"{TIMEOUT_SECONDS}s")
     # The failover's entry records the update in etcd.

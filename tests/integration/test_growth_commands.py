@@ -1,4 +1,4 @@
-"""Commands that grow a cluster: concurrent ones, and a missing `format`."""
+"""Commands that grow a cluster: concurrent and interrupted ones, and a missing `format`."""
 
 import os
 import signal
@@ -39,3 +39,45 @@ def test_format_names_a_new_replica_that_was_started_unformatted(start_cluster):
     cluster.stop("--node", 1)
     cluster.start("--format")
     cluster.run("write", 1, 0, "x")
+
+
+def test_planned_node_joins_when_its_last_host_starts(allocate_cluster):
+    hosts = reserve_hosts(6)
+    cluster = start_on_hosts(allocate_cluster(), hosts[:3])
+    old_text = cluster.cluster_file.read_text()
+    result = cluster.run("add-nodes", "--nodes", 1, "--hosts", ",".join(hosts[3:]), "--no-start")
+    assert "planned node ids 2 to 2" in result.stdout
+    # A restart of the other nodes does not wait for the planned one.
+    cluster.stop("--kill")
+    for host in hosts[:3]:
+        cluster.start("--host", host)
+    cluster.run("write", 0, 0, "x", "--timeout", "60s")
+    for host in hosts[3:]:
+        assert "joins only once" in cluster.get_status()["nodes"][2]["wait_reason"]
+        cluster.cluster_file.write_text(old_text)
+        cluster.run("config", "--update")
+        cluster.start("--format", "--host", host)
+    cluster.run("write", 2, 0, "x", "--timeout", "60s")
+
+
+def test_interrupted_add_nodes_is_repeated(start_cluster):
+    cluster = start_cluster(node_count=1)
+    old_text = cluster.cluster_file.read_text()
+    cluster.run("add-nodes", "--nodes", 2, "--no-start")
+    cluster.cluster_file.write_text(old_text)
+    assert "--cancel" in cluster.run("add-nodes", "--nodes", 1, check=False).stderr
+    assert "added node ids 1 to 2" in cluster.run("add-nodes", "--nodes", 2).stdout
+    cluster.wait_until_healthy()
+    assert len(cluster.get_status()["nodes"]) == 3
+
+
+def test_planned_nodes_are_canceled(start_cluster):
+    cluster = start_cluster(node_count=1)
+    assert cluster.run("add-nodes", check=False).returncode == 2
+    assert "no node is planned" in cluster.run("add-nodes", "--cancel", check=False).stderr
+    cluster.run("add-nodes", "--nodes", 2, "--no-start")
+    cluster.run("add-nodes", "--cancel")
+    cluster.wait_until_healthy()
+    cluster.run("add-nodes", "--nodes", 1)
+    cluster.run("write", 1, 0, "x", "--timeout", "60s")
+    assert len(cluster.get_status()["nodes"]) == 2

@@ -6,8 +6,10 @@ import subprocess
 import tomllib
 
 import pytest
+from counter_load import CounterLoad
 from local_cluster import MINITX, run_in_background, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
+from salvaged_clusters import salvage_cluster
 
 from promises.network import can_create_namespaces
 
@@ -55,7 +57,11 @@ def test_only_manager_does_not_move_without_a_quorum_of_each_node(cluster, hosts
         cluster.stop("--host", host, "--kill")
     arguments = ["replace", "--manager", 0, "--with", hosts[3]]
     assert "too few replicas answer" in cluster.run(*arguments, check=False).stderr
-    cluster.run(*arguments, "--accept-data-loss")
+    result = cluster.run(*arguments, "--accept-data-loss", check=False)
+    assert result.returncode == 2
+    assert "`minitx resume`" in result.stderr and "`minitx salvage`" in result.stderr
+    cluster.start("--host", hosts[1])
+    cluster.run(*arguments)
 
 
 def test_only_manager_does_not_move_with_one_of_two_replicas(allocate_cluster, hosts):
@@ -64,7 +70,9 @@ def test_only_manager_does_not_move_with_one_of_two_replicas(allocate_cluster, h
     cluster.stop("--host", hosts[0], "--kill")
     arguments = ["replace", "--host", hosts[0], "--with", hosts[2]]
     assert "too few replicas answer" in cluster.run(*arguments, check=False).stderr
-    cluster.run(*arguments, "--accept-data-loss")
+    for node_id in range(2):
+        cluster.start("--node", node_id)
+    cluster.run(*arguments)
     cluster.wait_until_healthy()
 
 
@@ -89,7 +97,7 @@ def test_status_reports_a_node_that_a_reverted_manager_lacks(cluster):
     assert [node["available"] for node in cluster.get_status()["nodes"]] == [False] * 3
 
 
-def test_two_lost_hosts_are_replaced_only_with_the_override(allocate_cluster, hosts):
+def test_two_lost_hosts_with_their_managers_need_a_salvage(allocate_cluster, hosts):
     cluster = start_on_hosts(allocate_cluster(), hosts[:3], "--manager-hosts", ",".join(hosts[:3]))
     cluster.wait_until_healthy()
     cluster.stop("--host", hosts[2], "--kill")
@@ -99,16 +107,51 @@ def test_two_lost_hosts_are_replaced_only_with_the_override(allocate_cluster, ho
     old_text = cluster.cluster_file.read_text()
     result = cluster.run("replace", "--host", hosts[1], "--with", hosts[3], check=False)
     assert result.returncode != 0 and cluster.cluster_file.read_text() == old_text
-    for old_host, new_host in zip(hosts[1:3], hosts[3:]):
-        assert f'address = "{old_host}:' in cluster.cluster_file.read_text()
-        cluster.run("replace", "--host", old_host, "--with", new_host, "--accept-data-loss",
-                    check=False)
-        assert f'address = "{old_host}:' not in cluster.cluster_file.read_text()
-    for node_id in range(2):
-        assert not cluster.get_status()["nodes"][node_id]["available"]
-        cluster.run("force-recovery", "--node", node_id, "--accept-data-loss")
+    assert "`minitx salvage`" in result.stderr
+    target = allocate_cluster()
+    salvage_cluster(cluster, target, "--without", ",".join(hosts[1:3]))
+    assert target.run("read", 0, 0, 4, "--raw").stdout == "kept"
+
+
+@pytest.mark.parametrize("lost_count", [2, 3])
+def test_lost_managers_move_under_load(allocate_cluster, hosts, lost_count):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:3], "--manager-hosts", ",".join(hosts[:3]))
     cluster.wait_until_healthy()
-    assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
+    with CounterLoad(cluster, node_count=2) as load:
+        for index in range(lost_count):
+            cluster.stop("--manager", index, "--kill")
+        for index in range(lost_count):
+            cluster.run("replace", "--manager", index, "--with", hosts[3])
+        cluster.wait_until_healthy()
+        cluster.stop("--host", hosts[0], "--kill")
+        for _ in range(2):
+            load.wait_for_commits()
+
+
+def test_edited_file_starts_no_second_leader(cluster, hosts):
+    address = cluster.get_status()["managers"][0]["address"]
+    edited_file = cluster.directory / "edited.toml"
+    text = cluster.cluster_file.read_text().replace("manager-0", "manager-edited")
+    edited_file.write_text(text.replace(address, address.replace(hosts[0], hosts[3])))
+    cluster.stop("--replica", 2)
+    try:
+        run_minitx("up", "--replica", 2, "--cluster", edited_file)
+        run_minitx("up", "--manager", 0, "--timeout", "3s", "--cluster", edited_file, check=False)
+        wait_until(lambda: "confirms its list" in
+                   run_minitx("status", "--cluster", edited_file, check=False).stdout,
+                   "the manager's wait")
+    finally:
+        run_minitx("down", "--manager", 0, "--kill", "--cluster", edited_file)
+
+
+def test_interrupted_add_managers_is_repeated(cluster):
+    old_text = cluster.cluster_file.read_text()
+    cluster.run("add-managers", "--no-start")
+    new_text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(old_text)
+    cluster.run("add-managers")
+    assert cluster.cluster_file.read_text() == new_text
+    cluster.wait_until_healthy()
 
 
 def test_added_manager_that_the_leader_does_not_know_is_unhealthy(cluster):
@@ -132,7 +175,7 @@ def test_running_backup_follows_a_move_of_the_only_manager(cluster, hosts):
     run_minitx("inspect", output_directory)
 
 
-def test_move_in_a_stopped_cluster_avoids_the_former_addresses(tmp_path):
+def test_move_after_a_full_stop_avoids_the_former_addresses(tmp_path):
     if not can_create_namespaces():
         pytest.skip("creating network namespaces is not permitted")
     run_minitx("init", "--dir", tmp_path, "--data-root", tmp_path, "--nodes", 1, "--replicas", 1,
@@ -147,7 +190,8 @@ def test_move_in_a_stopped_cluster_avoids_the_former_addresses(tmp_path):
             run replace --manager 0 --with $host
         done
         run down
-        run replace --manager 0 --with 192.0.2.1 --accept-data-loss --no-start
+        run up --node 0
+        run replace --manager 0 --with 192.0.2.1 --no-start
         run up
     """
     result = subprocess.run(
@@ -167,13 +211,14 @@ def test_restart_waits_for_no_added_manager_that_has_never_run(cluster):
     cluster.start("--node", 0, "--timeout", "30s")
 
 
-def test_stopped_manager_takes_two_moves_from_the_file(allocate_cluster, hosts):
+def test_stopped_manager_joins_the_list_of_two_later_moves(allocate_cluster, hosts):
     cluster = start_on_hosts(allocate_cluster(), hosts[:3], "--manager-hosts", ",".join(hosts[:3]))
     cluster.wait_until_healthy()
     cluster.stop()
+    for node_id in range(2):
+        cluster.start("--node", node_id)
     for index in [1, 2]:
-        cluster.run("replace", "--manager", index, "--with", hosts[index + 2], "--no-start",
-                    "--accept-data-loss")
+        cluster.run("replace", "--manager", index, "--with", hosts[index + 2], "--no-start")
     cluster.start()
     cluster.wait_until_healthy()
 

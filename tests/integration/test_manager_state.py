@@ -55,6 +55,16 @@ def start_managers(cluster):
         cluster.start("--manager", index)
 
 
+def add_node_without_first_node(cluster):
+    """Adds node 1, stops node 0, and reverts the membership files of node 0."""
+    files = {path: path.read_bytes() for path in cluster.directory.glob("node-0-*/membership.*")}
+    cluster.run("add-nodes", "--nodes", 1)
+    cluster.stop("--node", 0)
+    assert files
+    for path, contents in files.items():
+        path.write_bytes(contents)
+
+
 def read_value(cluster, node_id, offset=0):
     return cluster.run("read", node_id, offset, 3, "--raw").stdout
 
@@ -89,8 +99,7 @@ def test_added_and_enlarged_nodes_recover(start_cluster, replica_count, damage_k
     cluster = start_cluster(node_count=1, replica_count=replica_count, node_size="1MiB")
     damage_managers = prepare_damage(cluster, damage_kind)
     # Node 0 misses both changes.
-    cluster.stop("--node", 0)
-    cluster.run("add-nodes", "--nodes", 1)
+    add_node_without_first_node(cluster)
     cluster.run("enlarge", "--node", 1, "--size", "2MiB")
     cluster.run("write", 1, 1 << 20, "new")
     cluster.stop()
@@ -157,8 +166,7 @@ def test_commands_after_a_loss_keep_an_absent_added_node(start_cluster, damage_k
     """A reverted manager does not know of node 1 until that node starts."""
     cluster = start_cluster(node_count=1, replica_count=1)
     damage_managers = prepare_damage(cluster, damage_kind)
-    cluster.stop("--node", 0)
-    cluster.run("add-nodes", "--nodes", 1)
+    add_node_without_first_node(cluster)
     cluster.run("write", 1, 0, "old")
     cluster.stop()
     damage_managers()

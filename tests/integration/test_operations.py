@@ -196,6 +196,8 @@ def test_only_replica_moves_with_its_files(start_cluster):
     assert "stop it" in result.stderr
     cluster.stop("--node", 0)
     new_directory = (cluster.directory / "node-0-0").rename(cluster.directory / "moved")
+    error = cluster.run(*replace_arguments, "--data-directory", new_directory, check=False).stderr
+    run_minitx("release", new_directory, "--to", error.split("--to ")[1].split("`")[0])
     cluster.run(*replace_arguments, "--data-directory", new_directory)
     assert cluster.run("read", 0, 0, 8, "--raw").stdout == "original"
 
@@ -231,7 +233,7 @@ def test_lost_host_with_the_only_manager_is_replaced(allocate_cluster):
         cluster.start("--host", new_host)
         cluster.run(*arguments)
         cluster.wait_until_healthy()
-        assert f"{lost_host}:" not in cluster.cluster_file.read_text()
+        assert f'address = "{lost_host}:' not in cluster.cluster_file.read_text()
         transaction = minitx.Minitransaction().read(0, 0, 8)
         assert session.execute(transaction, timeout=60).reads == [b"original"]
 

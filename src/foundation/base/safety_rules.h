@@ -32,8 +32,6 @@ enum class SafetyRule : uint8_t {
   kBallotConfirmation,          // S14
   kAcceptedRevocations,         // S15
   kKeptDependents,              // S15
-  kLostRecordTruncation,        // S15
-  kVotesOfIntactMajority,       // S15
   kTermIds,                     // S16
   kFailureLogMerge,             // Copies of the failure log merge although their orders differ.
   kStoredMembership,            // Replicas keep the membership on disk.
@@ -45,6 +43,10 @@ enum class SafetyRule : uint8_t {
   kRestartQuorum,      // A restart needs two members of every majority.
   kCompleteSurvivor,   // A sole survivor resumes only with a proof that it is complete.
   kReplacementQuorum,  // The replicas that a replacement leaves hold a quorum.
+  kSyncedMembership,   // A change succeeds only once a majority of each affected node has it.
+  kConfirmedManagers,  // An empty manager uses only a list that replicas have confirmed.
+  kLatestManagers,     // A leader steps down when a replica knows a later list of managers.
+  kDirectoryAddress,   // A data directory counts only at the address that it stores.
   kStoredPromises,     // A manager's vote counts only once it is synced.
   kKeptDamagedCopy,    // Damaged data stays until its replacement is durable.
   kSharedPoints,       // S17

@@ -1,1 +1,1 @@
-minitx_add_module(administration DEPENDS minitx_config minitx_control minitx_runtime)
+minitx_add_module(administration DEPENDS minitx_config minitx_control minitx_manager minitx_runtime)

@@ -6,6 +6,7 @@
 
 #include "config/cluster_file.h"
 #include "control/quorum.h"
+#include "manager/membership_changes.h"
 #include "runtime/tcp_network.h"
 
 namespace minitx {
@@ -75,14 +76,28 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kDiscoveryInterval = 1s;
 constexpr Duration kLookupTimeout = 30s;
 
-std::vector<std::pair<NodeId, std::string>> list_replica_addresses(const ClusterConfig& config) {
+std::vector<std::pair<NodeId, std::string>> list_replica_addresses(const ClusterConfig& config,
+                                                                   NodeId first_node_id = 0) {
   std::vector<std::pair<NodeId, std::string>> addresses;
-  for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
+  for (NodeId node_id = first_node_id; node_id < config.nodes.size(); ++node_id) {
     for (const ReplicaConfig& replica : config.nodes[node_id].replicas) {
       addresses.emplace_back(node_id, replica.address);
     }
   }
   return addresses;
+}
+
+// The node is planned, or the leader has an old state.
+void describe_unlisted_node(NodeStatus& node) {
+  const bool has_unformatted_replica =
+      std::ranges::any_of(node.replicas, [](const ReplicaStatus& replica) {
+        return replica.role != ReplicaRole::kDown && !replica.is_intact && replica.is_fenced;
+      });
+  node.wait_kind = has_unformatted_replica ? WaitKind::kLostCopies : WaitKind::kNotJoined;
+  node.needs_operator = has_unformatted_replica;
+  node.wait_reason =
+      "cluster.toml lists the node, but it joins only once all its replicas run on formatted "
+      "directories, and a majority of every other node runs";
 }
 
 void derive_node_status(NodeStatus& node) {
@@ -154,25 +169,15 @@ StatusOr<std::unique_ptr<AdministrationClient>> AdministrationClient::create(
 
 ClusterReport AdministrationClient::get_cluster_report() {
   ClusterReport report = poll_managers();
-  if (report.has_leader()) {
-    for (size_t node_id = report.status.nodes.size(); node_id < config_.nodes.size(); ++node_id) {
-      const NodeConfig& config = config_.nodes[node_id];
-      report.status.nodes.push_back(
-          {.config = config,
-           .wait_reason = "cluster.toml lists the node, but the manager has not heard of it",
-           .replicas = std::vector<ReplicaStatus>(config.replicas.size()),
-           .wait_kind = WaitKind::kAbsentReplica});
-    }
-    return report;
-  }
-
-  const std::vector<ReplicaStatus> replicas = poll_replicas(list_replica_addresses(config_));
+  const size_t reported_count = report.status.nodes.size();
+  const std::vector<ReplicaStatus> replicas =
+      poll_replicas(list_replica_addresses(config_, reported_count));
   auto first_replica = replicas.begin();
-  for (const NodeConfig& config : config_.nodes) {
+  for (const NodeConfig& config : std::span(config_.nodes).subspan(reported_count)) {
     NodeStatus& node = report.status.nodes.emplace_back(NodeStatus{.config = config});
     node.replicas.assign(first_replica, first_replica + std::ssize(config.replicas));
     first_replica += std::ssize(config.replicas);
-    derive_node_status(node);
+    report.has_leader() ? describe_unlisted_node(node) : derive_node_status(node);
   }
   for (const ReplicaStatus& replica : replicas) {
     report.status.failure_epoch = std::max<FailureEpoch>(report.status.failure_epoch,
@@ -247,6 +252,7 @@ Status AdministrationClient::reconfigure_managers(const SetManagers& request) {
 ReplicaSurvey AdministrationClient::survey_replicas() {
   ReplicaSurvey survey;
   std::set<std::string> queried_addresses;
+  std::set<uint64_t> merged_digests;
   // An answer can name further replicas.
   while (true) {
     loop_->read_clock();
@@ -267,7 +273,9 @@ ReplicaSurvey AdministrationClient::survey_replicas() {
       const StatusOr<ManagerAddresses> reply = exchanges[index]->decode_reply<ManagerAddresses>();
       if (reply.ok()) survey.managers_by_replica[addresses[index]] = reply->addresses;
       const Membership& membership = exchanges[index]->get_membership();
-      if (membership.version > survey.membership.version) survey.membership = membership;
+      if (!merged_digests.insert(compute_membership_digest(membership)).second) continue;
+      StatusOr<Membership> merged = merge_memberships(survey.membership, membership);
+      if (merged.ok()) survey.membership = *std::move(merged);
     }
     adopt_membership(survey.membership);
   }
@@ -283,13 +291,15 @@ void AdministrationClient::discover_managers() {
   }
 }
 
-size_t AdministrationClient::announce_managers() {
-  const SetManagers request{list_manager_addresses(config_.managers)};
-  const std::vector<ReplicaStatus> replicas =
-      call_replicas(list_replica_addresses(config_), encode(SetManagers::kType, request));
-  return std::count_if(replicas.begin(), replicas.end(), [](const ReplicaStatus& replica) {
-    return replica.role == ReplicaRole::kDown;
-  });
+std::map<std::string, ReplicaStatus> AdministrationClient::announce_managers(
+    const SetManagers& request) {
+  const auto targets = list_replica_addresses(config_);
+  std::vector<ReplicaStatus> replicas = call_replicas(targets, encode(SetManagers::kType, request));
+  std::map<std::string, ReplicaStatus> answers;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    answers[targets[index].second] = std::move(replicas[index]);
+  }
+  return answers;
 }
 
 std::vector<ReplicaStatus> AdministrationClient::call_replicas(
@@ -344,6 +354,9 @@ void AdministrationClient::adopt_node(NodeId node_id, NodeConfig& node) {
 void AdministrationClient::adopt_membership(Membership& membership) {
   for (NodeId node_id = 0; node_id < membership.nodes.size(); ++node_id) {
     adopt_node(node_id, membership.nodes[node_id]);
+  }
+  for (size_t index = 0; index < membership.planned_nodes.size(); ++index) {
+    adopt_node(membership.nodes.size() + index, membership.planned_nodes[index]);
   }
 }
 

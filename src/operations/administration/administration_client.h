@@ -48,7 +48,7 @@ struct ManagerState {
 
 // What the running replicas know.
 struct ReplicaSurvey {
-  // The one with the highest version.
+  // The merge of their memberships.
   Membership membership;
   // The managers' addresses, by the address of each replica that answered.
   std::map<std::string, std::vector<std::string>> managers_by_replica;
@@ -62,7 +62,7 @@ class AdministrationClient {
   static StatusOr<std::unique_ptr<AdministrationClient>> create(ClusterConfig config);
   static StatusOr<std::unique_ptr<AdministrationClient>> create(const std::string& cluster_file);
 
-  // `nodes` follows the membership that the managers report.
+  // `nodes` follows the membership that the managers report, and includes its planned nodes.
   const ClusterConfig& get_config() const { return config_; }
 
   // Asks the managers and, if none leads, every replica. Each step waits up to kStatusTimeout,
@@ -80,8 +80,9 @@ class AdministrationClient {
   Status reconfigure_managers(const SetManagers& request);
   // Needs no manager. Also brings the nodes of get_config() up to date.
   ReplicaSurvey survey_replicas();
-  // Tells every replica the managers of get_config(). Returns how many did not confirm it.
-  size_t announce_managers();
+  // Returns the answers of all replicas by address. One that has not synced the list has
+  // ReplicaRole::kDown.
+  std::map<std::string, ReplicaStatus> announce_managers(const SetManagers& request);
 
   // While no known manager answers, later requests then ask the replicas for further ones.
   void enable_manager_discovery() { discovers_managers_ = true; }

@@ -97,6 +97,9 @@ std::string advise_on_wait(const NodeStatus& node, std::string_view resume_comma
       return "check the disks of its replicas";
     case WaitKind::kAbsentWitness:
       return "start the other nodes and the managers, or repair their network";
+    case WaitKind::kNotJoined:
+      return "start the stopped replicas with `minitx up`, and with --format if the node is new; "
+             "`minitx add-nodes --cancel` removes a planned node";
     case WaitKind::kLostCopies:
       if (node.ballot == 0 && count_down_replicas(node) == 0) {
         return fmt::format(

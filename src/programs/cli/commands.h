@@ -12,6 +12,7 @@ void register_init_command(CLI::App& app);
 void register_lifecycle_commands(CLI::App& app);
 void register_load_command(CLI::App& app);
 void register_membership_commands(CLI::App& app);
+void register_release_command(CLI::App& app);
 void register_replace_command(CLI::App& app);
 void register_resume_command(CLI::App& app);
 void register_monitoring_commands(CLI::App& app);

@@ -30,11 +30,11 @@ int execute_bench_program(char** arguments) {
 
 // In the order of --help.
 constexpr std::array kRegistrationFunctions = {
-    register_lifecycle_commands,  register_status_command,  register_transaction_commands,
-    register_load_command,        register_init_command,    register_server_commands,
-    register_fs_command,          register_bench_command,   register_config_command,
-    register_membership_commands, register_replace_command, register_resume_command,
-    register_monitoring_commands, register_backup_commands};
+    register_lifecycle_commands,  register_status_command,      register_transaction_commands,
+    register_load_command,        register_init_command,        register_server_commands,
+    register_fs_command,          register_bench_command,       register_config_command,
+    register_membership_commands, register_replace_command,     register_release_command,
+    register_resume_command,      register_monitoring_commands, register_backup_commands};
 
 // Stops after the command `name`, since the options of all commands take longer to build than a
 // minitransaction takes to run; see journal/commands-and-mount.md.

@@ -22,6 +22,7 @@ struct MembershipOptions {
   std::optional<NodeId> node_id;
   uint64_t size_bytes = 0;
   bool skips_start = false;
+  bool cancels_plan = false;
 };
 
 std::vector<Host> list_replica_hosts(const ClusterConfig& config) {
@@ -37,26 +38,84 @@ std::vector<Host> list_replica_hosts(const ClusterConfig& config) {
   return hosts;
 }
 
-Status add_nodes(const MembershipOptions& options, MembershipEditor& editor) {
+Status cancel_planned_nodes(MembershipEditor& editor) {
+  const Membership& membership = editor.get_membership();
+  if (membership.planned_nodes.empty()) {
+    return make_error(StatusCode::kFailedPrecondition, "no node is planned: node_count={}",
+                      membership.nodes.size());
+  }
+  std::vector<NodeConfig> nodes = editor.get_config().nodes;
+  nodes.resize(membership.nodes.size());
+  // The file changes first, because a repeated command could not tell its nodes from lost ones.
+  MINITX_RETURN_IF_ERROR(editor.save_nodes(nodes));
+  MINITX_RETURN_IF_ERROR(
+      editor.apply_change(AddNodes{static_cast<NodeId>(nodes.size())}, editor.get_config()));
+  fmt::print("canceled {}\nnext: copy {} to every host that has fetched the plan\n",
+             format_count(membership.planned_nodes.size(), "planned node"),
+             escape_text(editor.get_cluster_file()));
+  return {};
+}
+
+// Returns whether `placement` could have produced `nodes`.
+bool matches_placement(const std::vector<NodeConfig>& nodes, const PlacementOptions& placement) {
+  const auto has_listed_host = [&](const ReplicaConfig& replica) {
+    return placement.hosts.empty() ||
+           std::ranges::count(placement.hosts, get_address_host(replica.address), &Host::name) != 0;
+  };
+  // The first nodes of the plan may have joined.
+  return nodes.size() <= placement.node_count &&
+         std::ranges::all_of(nodes, [&](const NodeConfig& node) {
+           return node.size_bytes == placement.node_size_bytes &&
+                  node.replicas.size() == placement.replica_count &&
+                  std::ranges::all_of(node.replicas, has_listed_host);
+         });
+}
+
+// Returns the editor's configuration with the new nodes, which an earlier command may have planned.
+StatusOr<ClusterConfig> plan_nodes(PlacementOptions placement, MembershipEditor& editor) {
   ClusterConfig config = editor.get_config();
-  const auto first_node_id = static_cast<NodeId>(config.nodes.size());
-  PlacementOptions placement = options.placement;
   const NodeConfig& last_node = config.nodes.back();
   if (placement.replica_count == 0) placement.replica_count = last_node.replicas.size();
   if (placement.node_size_bytes == 0) placement.node_size_bytes = last_node.size_bytes;
+  if (const std::vector<NodeConfig>& nodes = editor.get_membership().planned_nodes;
+      !nodes.empty()) {
+    if (!matches_placement(nodes, placement)) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "an earlier command has planned {} with other options; repeat that "
+                        "command, or run `minitx add-nodes --cancel`",
+                        format_count(nodes.size(), "node"));
+    }
+    fmt::print("continuing the earlier plan of {}\n", format_count(nodes.size(), "node"));
+    return config;
+  }
   if (placement.hosts.empty()) placement.hosts = list_replica_hosts(config);
   if (placement.data_root.empty()) {
     placement.data_root = get_parent_directory(last_node.replicas.front().data_directory);
   }
   MINITX_RETURN_IF_ERROR(place_nodes(placement, editor.create_allocator(), config));
+  return config;
+}
+
+Status add_nodes(const MembershipOptions& options, MembershipEditor& editor) {
+  if (options.cancels_plan) return cancel_planned_nodes(editor);
+  const auto first_node_id = static_cast<NodeId>(editor.get_config().nodes.size() -
+                                                 editor.get_membership().planned_nodes.size());
+  MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, plan_nodes(options.placement, editor));
   std::vector<ClusterProcess> added = list_processes(config);
   std::erase_if(added, [&](const auto& process) { return process.node_id < first_node_id; });
   MINITX_RETURN_IF_ERROR(check_local_address_space(config, added));
   MINITX_RETURN_IF_ERROR(editor.apply_change(
       AddNodes{first_node_id, {config.nodes.begin() + first_node_id, config.nodes.end()}}, config));
-  fmt::print("added node ids {} to {}\n", first_node_id, config.nodes.size() - 1);
   MINITX_RETURN_IF_ERROR(format_new_replicas(config, keep_local_processes(added)).status());
-  return editor.start_replicas(added, " --format");
+  MINITX_RETURN_IF_ERROR(editor.start_replicas(added, " --format"));
+  if (!options.skips_start) MINITX_RETURN_IF_ERROR(editor.fetch_membership());
+  if (editor.get_membership().nodes.size() >= config.nodes.size()) {
+    fmt::print("added node ids {} to {}\n", first_node_id, config.nodes.size() - 1);
+  } else {
+    fmt::print("planned node ids {} to {}; each joins once all its replicas run\n", first_node_id,
+               config.nodes.size() - 1);
+  }
+  return {};
 }
 
 // Returns two hosts of replicas, in other zones than the manager if possible.
@@ -94,6 +153,17 @@ Status add_managers(const MembershipOptions& options, MembershipEditor& editor) 
                       "the cluster already has several managers: manager_count={}", manager_count);
   }
   std::vector<std::string> hosts = options.manager_hosts;
+  AddressAllocator allocate_address = editor.create_allocator();
+  // An interrupted command has stored its managers, but has not written them to the file.
+  if (const std::vector<std::string>& addresses = editor.get_membership().managers;
+      addresses.size() > 1) {
+    hosts.clear();
+    std::ranges::transform(std::span(addresses).subspan(1), std::back_inserter(hosts),
+                           get_address_host);
+    allocate_address = [addresses, index = size_t{0}](const std::string&) mutable {
+      return addresses[++index];
+    };
+  }
   if (hosts.empty()) {
     MINITX_ASSIGN_OR_RETURN(hosts, choose_added_manager_hosts(config));
   }
@@ -105,18 +175,15 @@ Status add_managers(const MembershipOptions& options, MembershipEditor& editor) 
   }
   MINITX_RETURN_IF_ERROR(
       place_managers(hosts, get_parent_directory(config.managers.front().data_directory),
-                     editor.create_allocator(), config));
+                     allocate_address, config));
   MINITX_RETURN_IF_ERROR(editor.validate_change(config));
-  MINITX_RETURN_IF_ERROR(
-      editor.get_client()
-          .apply_change(RecordManagers{.added_addresses = list_manager_addresses(config.managers)})
-          .status());
+  MINITX_RETURN_IF_ERROR(editor.get_client()
+                             .apply_change(AddManagers{list_manager_addresses(config.managers)})
+                             .status());
   MINITX_RETURN_IF_ERROR(editor.save_managers(config.managers));
   std::vector<ClusterProcess> added = list_processes(config);
   std::erase_if(added, [](const auto& process) { return !process.is_manager() || !process.index; });
   for (const ClusterProcess& manager : added) fmt::print("added {}\n", manager.get_name());
-  // Managers on etcd do not know each other, and so cannot tell the replicas.
-  if (!config.etcd_endpoints.empty()) editor.announce_managers();
   MINITX_ASSIGN_OR_RETURN(const size_t other_count, editor.start_processes(added));
   fmt::print("next: copy {} to every server and client host\n",
              escape_text(editor.get_cluster_file()));
@@ -160,6 +227,9 @@ CLI::App& add_membership_command(CLI::App& app, const std::string& name,
   CLI::App& command = *app.add_subcommand(name, description);
   add_cluster_option(command, options->cluster_file);
   set_action(command, [options, run_change]() -> Status {
+    if (run_change == add_nodes && options->placement.node_count == 0 && !options->cancels_plan) {
+      return {StatusCode::kInvalidArgument, "--nodes is required, unless --cancel is given"};
+    }
     MINITX_ASSIGN_OR_RETURN(MembershipEditor editor,
                             MembershipEditor::create(options->cluster_file, options->skips_start));
     MINITX_RETURN_IF_ERROR(editor.fetch_membership());
@@ -175,10 +245,14 @@ void register_membership_commands(CLI::App& app) {
 
   CLI::App& add = add_membership_command(app, "add-nodes", "Add nodes to a running cluster",
                                          options, add_nodes);
-  add_node_options(add, options->placement)->required();
+  CLI::Option* nodes = add_node_options(add, options->placement);
+  add.add_flag("--cancel", options->cancels_plan, "Remove the planned nodes that have not joined")
+      ->excludes(nodes);
   add_host_options(add, options->placement);
   add.add_flag("--no-start", options->skips_start, "Do not start this machine's new replicas");
-  add.footer("By default, new nodes are like the last node and go to the least loaded hosts.");
+  add.footer(
+      "By default, new nodes are like the last node and go to the least loaded hosts.\nA node "
+      "joins once all its replicas run. Until then, this command continues that plan.");
 
   CLI::App& managers =
       add_membership_command(app, "add-managers", "Replicate the only manager of a running cluster",

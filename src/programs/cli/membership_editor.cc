@@ -4,6 +4,7 @@
 #include "config/address.h"
 #include "config/cluster_file.h"
 #include "config/text.h"
+#include "control/former_addresses.h"
 #include "server/local_cluster.h"
 
 namespace minitx::cli {
@@ -27,21 +28,14 @@ StatusOr<MembershipEditor> MembershipEditor::create(const std::string& cluster_f
 
 Status MembershipEditor::fetch_membership() {
   MINITX_ASSIGN_OR_RETURN(const ManagerState state, client_->get_manager_state());
-  record_former_addresses(state.membership);
+  membership_ = state.membership;
   return {};
 }
 
 ReplicaSurvey MembershipEditor::survey_replicas() {
   ReplicaSurvey survey = client_->survey_replicas();
-  record_former_addresses(survey.membership);
+  if (survey.membership.version > membership_.version) membership_ = survey.membership;
   return survey;
-}
-
-void MembershipEditor::record_former_addresses(const Membership& membership) {
-  for (const Replacement& replacement : membership.replacements) {
-    former_addresses_.insert(replacement.former_addresses.begin(),
-                             replacement.former_addresses.end());
-  }
 }
 
 AddressAllocator MembershipEditor::create_allocator() {
@@ -52,7 +46,7 @@ AddressAllocator MembershipEditor::create_allocator() {
     while (true) {
       StatusOr<std::string> address =
           is_loopback_host(host) ? ports->reserve_address(host) : allocate_next(host);
-      if (!address.ok() || !former_addresses_.contains(*address)) return address;
+      if (!address.ok() || check_unused_address(*address, membership_).ok()) return address;
     }
   };
 }
@@ -80,11 +74,12 @@ Status MembershipEditor::save_managers(std::vector<ManagerConfig> managers) {
   return {};
 }
 
-void MembershipEditor::announce_managers() {
-  const size_t unreached_count = client_->announce_managers();
-  if (unreached_count == 0) return;
-  fmt::print("{} did not confirm the new address; restart any of them that is running\n",
-             format_count(unreached_count, "replica"));
+Status MembershipEditor::save_nodes(std::vector<NodeConfig> nodes) {
+  ClusterConfig config = get_config();
+  config.nodes = std::move(nodes);
+  MINITX_RETURN_IF_ERROR(update_cluster_nodes(config, cluster_file_));
+  MINITX_ASSIGN_OR_RETURN(client_, AdministrationClient::create(std::move(config)));
+  return {};
 }
 
 StatusOr<size_t> MembershipEditor::start_processes(const std::vector<ClusterProcess>& processes) {

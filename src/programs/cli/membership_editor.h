@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -26,8 +25,10 @@ class MembershipEditor {
   Status fetch_membership();
   // Does the same without a manager.
   ReplicaSurvey survey_replicas();
+  // The latest result of those two.
+  const Membership& get_membership() const { return membership_; }
   // Loopback hosts get free ports, and other hosts the ports after those in use. No address
-  // of a replaced process is used again.
+  // of get_membership(), present or former, is used again.
   AddressAllocator create_allocator();
 
   Status validate_change(const ClusterConfig& expected_config) const;
@@ -40,8 +41,8 @@ class MembershipEditor {
   }
   // Writes `managers` to the file, and uses them from then on.
   Status save_managers(std::vector<ManagerConfig> managers);
-  // Sends the managers' addresses to the replicas, and prints the next step if one does not answer.
-  void announce_managers();
+  // Does the same with `nodes`.
+  Status save_nodes(std::vector<NodeConfig> nodes);
 
   // Starts those of `processes` that belong to this machine, and returns the number of the others.
   StatusOr<size_t> start_processes(const std::vector<ClusterProcess>& processes);
@@ -52,14 +53,13 @@ class MembershipEditor {
   MembershipEditor(std::string cluster_file, bool skips_start,
                    std::unique_ptr<AdministrationClient> client);
 
-  void record_former_addresses(const Membership& membership);
   Status save_membership() const;
 
   std::string cluster_file_;
   bool skips_start_;
   std::unique_ptr<AdministrationClient> client_;
   std::vector<std::shared_ptr<PortReservations>> port_reservations_;
-  std::set<std::string> former_addresses_;
+  Membership membership_;
 };
 
 }  // namespace minitx::cli

@@ -45,10 +45,12 @@ class StartMonitor {
     local_addresses_.clear();
     for (const ClusterProcess& process : processes) local_addresses_.insert(process.address);
     report_ = client_.poll_managers();
-    Readiness readiness = get_manager_readiness();
     if (!report_.has_leader()) {
-      return readiness == Readiness::kReady ? poll_replica_readiness(processes) : readiness;
+      // The local replicas may be the ones that confirm the managers.
+      if (poll_replica_readiness(processes) != Readiness::kReady) return Readiness::kStarting;
+      return get_manager_readiness(!lacks_confirming_replicas());
     }
+    Readiness readiness = get_manager_readiness(/*may_be_confirmed=*/true);
     for (const NodeStatus& node : report_.status.nodes) {
       readiness = std::min(readiness, get_node_readiness(node));
     }
@@ -58,9 +60,8 @@ class StartMonitor {
       member_count += local_addresses_.contains(member.address);
     }
     if (member_count < processes.size()) return Readiness::kStarting;
-    // A manager with old state reports an added node only after it has adopted the membership.
-    for (const ClusterProcess& process : processes) {
-      if (process.node_id >= report_.status.nodes.size()) return Readiness::kStarting;
+    if (!processes.empty() && processes.back().node_id >= report_.status.nodes.size()) {
+      readiness = std::min(readiness, poll_unlisted_nodes(*processes.back().node_id));
     }
     const bool has_manager = std::ranges::any_of(processes, &ClusterProcess::is_manager);
     return readiness == Readiness::kReady && has_manager && has_unregistered_replica()
@@ -76,7 +77,42 @@ class StartMonitor {
   }
 
  private:
-  Readiness get_manager_readiness() const {
+  // These nodes are planned, or the manager has an old state and is yet to adopt them. A planned
+  // node waits for those before it, and for replicas whose hosts may start later.
+  Readiness poll_unlisted_nodes(NodeId last_node_id) {
+    const std::vector<NodeStatus> nodes = client_.get_cluster_report().status.nodes;
+    Readiness readiness = std::ranges::any_of(report_.status.nodes, is_waiting_for_replica)
+                              ? Readiness::kReady
+                              : Readiness::kStarting;
+    for (NodeId node_id = report_.status.nodes.size(); node_id <= last_node_id; ++node_id) {
+      const NodeStatus& node = nodes[node_id];
+      if (node.needs_operator) readiness = std::max(readiness, Readiness::kNeedsOperator);
+      for (size_t index = 0; index < node.replicas.size(); ++index) {
+        if (node.replicas[index].role != ReplicaRole::kDown) continue;
+        if (local_addresses_.contains(node.config.replicas[index].address)) {
+          return Readiness::kStarting;
+        }
+        readiness = Readiness::kReady;
+      }
+    }
+    return readiness;
+  }
+
+  // Returns whether a manager without a state waits for replicas whose hosts may start later.
+  bool lacks_confirming_replicas() {
+    const auto has_majority = [](const NodeStatus& node) {
+      const size_t down_count =
+          std::ranges::count(node.replicas, ReplicaRole::kDown, &ReplicaStatus::role);
+      return is_majority(node.replicas.size() - down_count, node.replicas.size());
+    };
+    const auto is_unconfirmed = [](const ManagerStatus& manager) {
+      return manager.problem == kUnconfirmedManagerReason;
+    };
+    return std::ranges::any_of(report_.managers, is_unconfirmed) &&
+           std::ranges::none_of(client_.get_cluster_report().status.nodes, has_majority);
+  }
+
+  Readiness get_manager_readiness(bool may_be_confirmed) const {
     // Without etcd, an election may have to wait for a manager on another host.
     const bool expects_leader =
         !client_.get_config().etcd_endpoints.empty() ||
@@ -84,7 +120,7 @@ class StartMonitor {
     for (const ManagerStatus& manager : report_.managers) {
       const bool is_starting = manager.role == ManagerRole::kDown
                                    ? local_addresses_.contains(manager.address)
-                                   : expects_leader && !report_.has_leader();
+                                   : expects_leader && may_be_confirmed && !report_.has_leader();
       if (is_starting) return Readiness::kStarting;
     }
     return Readiness::kReady;

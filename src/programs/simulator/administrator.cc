@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/administration_messages.h"
+#include "control/manager_list.h"
 #include "protocol/message_channel.h"
 
 namespace minitx::simulator {
@@ -20,7 +21,8 @@ void Administrator::submit_request(Bytes request, Task on_done,
 }
 
 void Administrator::announce_managers(size_t moved_index) {
-  SetManagers request{list_manager_addresses(state_.config.managers)};
+  const ManagerList list = make_manager_list(state_.config.managers);
+  const SetManagers request{list.addresses, list.former_addresses};
   std::deque<MessageChannel> channels;
   size_t finished_count = 0;
   bool is_approved = state_.scenario.uses_shared_store || request.addresses.size() == 1;
@@ -60,7 +62,8 @@ void Administrator::announce_managers(size_t moved_index) {
 void Administrator::send_request() {
   connection_.reset();
   if (requests_.empty()) return timer_.cancel();
-  connection_ = process_.connect(state_.random.draw_element(state_.config.managers).address, *this);
+  manager_address_ = state_.random.draw_element(state_.config.managers).address;
+  connection_ = process_.connect(manager_address_, *this);
   send_message(*connection_, Hello{.cluster_id = state_.config.cluster_id,
                                    .purpose = ConnectionPurpose::kAdministration});
   was_refusable_when_sent_ = requests_.front().may_be_refused();
@@ -69,10 +72,18 @@ void Administrator::send_request() {
   timer_.start_after(kRetryInterval, [this] { send_request(); });
 }
 
+void Administrator::declare_destroyed(const std::string& address) {
+  resume_channel_.connect(process_, manager_address_);
+  resume_channel_.send(
+      Hello{.cluster_id = state_.config.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+  resume_channel_.send(ResumeNodes{{address}});
+}
+
 void Administrator::handle_message(ByteView message) {
   if (const auto reply = decode_message<ChangeReply>(message)) {
     // The tool rewrites the cluster file, which later processes read.
     state_.config.nodes = reply->membership.nodes;
+    std::ranges::copy(reply->membership.planned_nodes, std::back_inserter(state_.config.nodes));
     state_.world.schedule_task(0ns, std::move(requests_.front().on_done));
     requests_.pop_front();
     send_request();
@@ -81,6 +92,10 @@ void Administrator::handle_message(ByteView message) {
     if (refusal->code != StatusCode::kFailedPrecondition ||
         !(was_refusable_when_sent_ || requests_.front().may_be_refused())) {
       return state_.report_violation(make_violation("request_refused", refusal->message));
+    }
+    if (const auto replacement = decode_message<ReplaceReplica>(requests_.front().message);
+        replacement && state_.scenario.replica_count > 1) {
+      declare_destroyed(replacement->old_address);
     }
     connection_.reset();
     std::rotate(requests_.begin(), requests_.begin() + 1, requests_.end());

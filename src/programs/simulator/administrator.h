@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "protocol/message_channel.h"
 #include "simulated_env/process.h"
 #include "simulator/simulation_state.h"
 
@@ -34,6 +35,8 @@ class Administrator final : private ConnectionHandler {
   };
 
   void send_request();
+  // A restarted node needs this before the replacement of its absent replica.
+  void declare_destroyed(const std::string& address);
   void handle_message(ByteView message) override;
   void handle_close(const Status& /*reason*/) override {}
 
@@ -41,6 +44,8 @@ class Administrator final : private ConnectionHandler {
   SimulatedProcess process_;
   Timer timer_;
   std::unique_ptr<Connection> connection_;
+  std::string manager_address_;
+  MessageChannel resume_channel_{[](ByteView) { return false; }, [] {}};
   std::deque<Request> requests_;
   bool was_refusable_when_sent_ = false;
 };

@@ -90,6 +90,7 @@ class FaultInjector {
   SimulatedDisk::Snapshot draw_unrelated_disk(const ReplicaHost& host);
   void damage_disk(FaultKind kind);
   void replace_replica();
+  void move_sole_replica(ReplicaHost& host, const ReplaceReplica& move);
   void enlarge_node();
   void step_wall_clock();
 

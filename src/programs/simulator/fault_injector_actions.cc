@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "replica/directory_release.h"
 #include "simulator/fault_injector.h"
 
 namespace minitx::simulator {
@@ -236,6 +237,7 @@ void FaultInjector::replace_replica() {
   ReplicaHost& host = draw_replica();
   const bool loses_disk = may_lose_disk(host);
   if (!loses_disk && state_.scenario.replica_count > 1) return;
+  if (!loses_disk && !administrator_.is_idle()) return;
   if (std::exchange(host.is_out_of_service, true)) return;
   spdlog::debug("replace {}: loses_disk={}", host.get_name(), loses_disk);
   host.has_replaced_disk |= loses_disk;
@@ -246,9 +248,10 @@ void FaultInjector::replace_replica() {
 
   ReplaceReplica request{host.get_node_id(), host.get_address()};
   request.new_replica.address = host.get_address(1);
-  const auto start_new_replica = [this, &host, loses_disk] {
+  if (!loses_disk) return move_sole_replica(host, request);
+  const auto start_new_replica = [this, &host] {
     host.crash(CrashKind::kKill);
-    if (loses_disk) host.get_disk().restore_snapshot();
+    host.get_disk().restore_snapshot();
     ++host.port;
     host.is_out_of_service = false;
     host.start();
@@ -288,7 +291,35 @@ void FaultInjector::replace_replica() {
       [this, start_new_replica] {
         state_.world.schedule_task(draw_fault_duration(), start_new_replica);
       },
-      [=]() mutable { return !loses_disk || (has_recent_fault() && is_other_replica_impaired()); });
+      [=]() mutable { return has_recent_fault() && is_other_replica_impaired(); });
+}
+
+void FaultInjector::move_sole_replica(ReplicaHost& host, const ReplaceReplica& move) {
+  SimulatedProcess process(state_.world, "release");
+  // The disk may have a fault that ends later.
+  for (bool is_released = false; !is_released; state_.world.run_for(10ms)) {
+    const std::unique_ptr<Disk> mount = host.get_disk().mount(process);
+    std::optional<Status> result;
+    release_directory(
+        process, *mount,
+        {.destination = move.new_replica, .default_membership = {1, state_.config.nodes}},
+        [&](const Status& status) { result = status; });
+    while (!result) state_.world.run_for(1ms);
+    is_released = result->ok();
+  }
+  ++host.port;
+  state_.world.schedule_task(draw_fault_duration(), [this, &host, move] {
+    host.is_out_of_service = false;
+    host.start();
+    // The leader refuses this request until it has adopted the move from the replica.
+    administrator_.submit_request(
+        encode(ReplaceReplica::kType, move),
+        [this, &host] {
+          --host.active_fault_count;
+          --active_fault_count_;
+        },
+        [] { return true; });
+  });
 }
 
 void FaultInjector::enlarge_node() {

@@ -17,8 +17,7 @@ std::vector<NodeConfig> read_durable_nodes(SimulationState& state, ReplicaHost& 
   disk.lose_power(0);
   SimulatedProcess process(state.world, "copy");
   const std::unique_ptr<Disk> mount = disk.mount(process);
-  MembershipFile file(state.config.cluster_id, process, *mount, [](const Status&) {});
-  const StatusOr<Membership> membership = file.load_membership();
+  const StatusOr<Membership> membership = read_stored_membership(*mount, state.config.cluster_id);
   return membership.ok() ? membership->nodes : std::vector<NodeConfig>();
 }
 
@@ -38,6 +37,8 @@ void FaultInjector::add_last_node() {
     host->start();
   }
   for (const auto& host : cluster_.get_managers()) host->has_initial_cluster_file = false;
+  // The node joins once all its replicas have connected.
+  state_.world.run_until([&] { return cluster_.check_membership().ok(); }, 60s);
 }
 
 // A change that no replica has stored is lost with the managers' state, and has to be repeated.

@@ -26,14 +26,17 @@ struct ReplicaStatusReply {
   MINITX_FIELDS(status)
 };
 
-// To a replica, which uses these addresses in place of its file's until it exits. Answered by
-// ReplicaStatusReply. See consensus_messages.h for its use with a manager.
+// To a replica, which merges the list into its membership unless check_manager_moves fails.
+// Answered by ReplicaStatusReply once the list is synced. See consensus_messages.h for its use with
+// a manager.
 struct SetManagers {
   static constexpr MessageType kType = 202;
   std::vector<std::string> addresses;
-  // A manager applies the change although no majority of its present list has stored it.
-  bool is_forced = false;
-  MINITX_FIELDS(addresses, is_forced)
+  // Of the replaced managers.
+  std::vector<std::string> former_addresses;
+  // A replica without a membership, as on an empty disk, first adopts this one.
+  Membership default_membership;
+  MINITX_FIELDS(addresses, former_addresses, default_membership)
 };
 
 // To a replica. Answered by ReplicaStatusReply, whose `problem` is why the replica could not grow
@@ -52,6 +55,10 @@ struct GetClusterStatus {
 
 // Starts the Refusal of a manager that does not lead, if its last request to etcd has failed.
 inline constexpr char kEtcdFailurePrefix[] = "the manager cannot use etcd: ";
+
+// The Refusal of a manager that has no state, until replicas confirm its list of managers.
+inline constexpr char kUnconfirmedManagerReason[] =
+    "the manager has no state, and waits until a majority of some node confirms its list";
 
 // The wait_reason of a node whose primary reports is_commit_stalled.
 inline constexpr char kCommitStallReason[] = "updates wait for a stalled disk";
@@ -96,7 +103,9 @@ struct ClusterStatus {
                 lagging_managers, manager_count, capacity_problem)
 };
 
-// Answers each of the requests below, which go to the manager, once its change is stored.
+// Answers each of the requests below, which go to the manager, once its change is stored. A change
+// of the membership must also be synced by a majority of each node that it affects. If that takes
+// too long, the manager refuses with kUnavailable, and the tool repeats the request.
 struct ChangeReply {
   static constexpr MessageType kType = 196;
   FailureEpoch failure_epoch = 0;
@@ -104,20 +113,18 @@ struct ChangeReply {
   MINITX_FIELDS(failure_epoch, membership)
 };
 
-// The new replica starts on an empty directory and catches up. If it is the node's only replica,
-// it must start on the old replica's files. Refused if check_replacement fails, or if a replica has
-// ever had the new address.
+// The new replica starts on an empty directory and catches up. Refused if check_replacement
+// fails, as it does for a node's only replica, or if a process has ever had the new address.
 struct ReplaceReplica {
   static constexpr MessageType kType = 197;
   NodeId node_id = 0;
   std::string old_address;
   ReplicaConfig new_replica;
-  // Skips check_replacement.
-  bool accepts_data_loss = false;
-  MINITX_FIELDS(node_id, old_address, new_replica, accepts_data_loss)
+  MINITX_FIELDS(node_id, old_address, new_replica)
 };
 
-// The new nodes get the next node ids. Their replicas start on formatted directories.
+// Sets Membership::planned_nodes, unless other nodes are planned. A request without nodes cancels
+// those. The leader adds a planned node once its replicas have started on formatted directories.
 struct AddNodes {
   static constexpr MessageType kType = 198;
   // The expected id of the first new node, so that a repeated request adds nothing.
@@ -131,23 +138,6 @@ struct EnlargeNode {
   NodeId node_id = 0;
   uint64_t size_bytes = 0;
   MINITX_FIELDS(node_id, size_bytes)
-};
-
-// Elects the best log among the running replicas, which must be a majority, although S14 cannot
-// show that it is current. Durable updates may be lost, and no process reports that as an error
-// afterwards. Refused unless NodeStatus has needs_operator or claimed_lost_lsn; with only the
-// latter, it accepts that loss without an election.
-struct ForceRecovery {
-  static constexpr MessageType kType = 200;
-  NodeId node_id = 0;
-  // The operator cannot rule out that a running replica has a reverted data directory.
-  bool has_old_disks = false;
-  // The node restarts with all bytes zero. Refused unless every replica runs on a blank directory.
-  bool is_node_lost = false;
-  // Without this, a recovery from fewer than half of the disks needs the answer of every other
-  // node, unless those disks are known or declared to be old.
-  bool ignores_absent_nodes = false;
-  MINITX_FIELDS(node_id, has_old_disks, is_node_lost, ignores_absent_nodes)
 };
 
 // States that the disks of these replicas and managers are destroyed, as far as they are absent or
@@ -178,14 +168,12 @@ struct StoreEvidence {
   MINITX_FIELDS(failure_entries, known_lsns, memberships, watermarks)
 };
 
-// Tells the leader of manager addresses that its consensus does not know. Answered by ChangeReply.
-struct RecordManagers {
+// Adds managers to the only one. See Membership::has_pending_managers.
+struct AddManagers {
   static constexpr MessageType kType = 203;
-  // Of managers that have not connected yet. This leader gives none of them to a replica.
-  std::vector<std::string> added_addresses;
-  // Of replaced managers on etcd. Such a manager exits if it becomes the leader.
-  std::vector<std::string> former_addresses;
-  MINITX_FIELDS(added_addresses, former_addresses)
+  // The whole list, which starts with the present manager.
+  std::vector<std::string> addresses;
+  MINITX_FIELDS(addresses)
 };
 
 // Appends a failure entry with kMarkerNodeId.

@@ -73,13 +73,10 @@ struct PeerStatus {
   bool has_evidence = false;
   // The sender's state includes what every manager had stored, even if some disks were old.
   bool has_merged_state = false;
-  // Leaders have added the nodes in this half-open range, and the state has been merged ever since.
-  NodeId first_added_node_id = 0;
-  NodeId end_added_node_id = 0;
   bool operator==(const PeerStatus&) const = default;
   MINITX_FIELDS(incarnation, heard_mask, role, promised_term, is_promise_stored, has_disk_fault,
                 accepted_position, stored_position, round, is_voter, is_settled, has_quorum,
-                is_stopping, has_evidence, has_merged_state, first_added_node_id, end_added_node_id)
+                is_stopping, has_evidence, has_merged_state)
 };
 
 struct NamedValue {

@@ -8,9 +8,13 @@
 
 namespace minitx {
 
-// A new replica starts empty, so the other `replicas` of the node must keep a quorum of its data. A
-// node's only replica moves with its files, and must be stopped. The error is kUnavailable if the
-// missing voters only have to reconnect, or to receive the end of the log.
+// Returns how many of the other `replicas` of a node must approve the replacement of the one at
+// `replica_index`: a majority, or all that are not declared destroyed. That is at least 1.
+size_t get_replacement_quorum(std::span<const ReplicaStatus> replicas, size_t replica_index);
+
+// A new replica starts empty, so a quorum of the other `replicas` must be current, whatever the
+// state of the replaced one. The error is kUnavailable if the missing voters only have to
+// reconnect, or to receive the end of the log.
 Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas,
                          size_t replica_index);
 

@@ -24,6 +24,8 @@ std::string_view get_wait_kind_name(WaitKind kind) {
       return "data_loss";
     case WaitKind::kNoBallots:
       return "no_ballots";
+    case WaitKind::kNotJoined:
+      return "not_joined";
     case WaitKind::kNone:
       break;
   }

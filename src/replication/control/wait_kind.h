@@ -18,6 +18,7 @@ enum class WaitKind : uint8_t {
   kDivergedCopies,  // The data directories continue different histories.
   kDataLoss,        // The node has served without a durable update.
   kNoBallots,
+  kNotJoined,  // The node is planned, or the leader has not heard of it.
 };
 
 // Returns the name in `minitx status --json`, such as "absent_replica".

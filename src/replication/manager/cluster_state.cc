@@ -17,6 +17,7 @@ constexpr char kHeaderKey[] = "header";
 constexpr char kBallotsKey[] = "ballots";
 constexpr char kCopiesKey[] = "copies";
 constexpr char kReplacementsKey[] = "replacements";
+constexpr char kServersKey[] = "servers";
 constexpr char kAcknowledgedKey[] = "acknowledged";
 
 struct Header {
@@ -27,6 +28,18 @@ struct Header {
   FailureEpoch failure_epoch = 0;
   MINITX_FIELDS(format_version, cluster_id, membership_version, node_count, failure_epoch)
 };
+
+struct ServerRecord {
+  std::vector<std::string> managers;
+  bool has_pending_managers = false;
+  std::vector<NodeConfig> planned_nodes;
+  MINITX_FIELDS(managers, has_pending_managers, planned_nodes)
+};
+
+Bytes encode_server_record(const Membership& membership) {
+  return encode(
+      ServerRecord{membership.managers, membership.has_pending_managers, membership.planned_nodes});
+}
 
 // A sequence that is stored as several values.
 struct ChunkedSequence {
@@ -167,6 +180,11 @@ std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState&
   if (old_state.acknowledged_membership_version != new_state.acknowledged_membership_version) {
     values.emplace_back(kAcknowledgedKey, encode(new_state.acknowledged_membership_version));
   }
+  // This value directly precedes the header, because the ids of planned nodes follow node_count.
+  if (Bytes record = encode_server_record(new_state.membership);
+      record != encode_server_record(old_state.membership)) {
+    values.emplace_back(kServersKey, std::move(record));
+  }
   if (!values.empty() || old_state.membership.version != new_state.membership.version) {
     values.emplace_back(kHeaderKey,
                         encode(Header{kFormatVersion, cluster_id, new_state.membership.version,
@@ -209,6 +227,13 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
   }
   if (values.contains(kReplacementsKey)) {
     MINITX_RETURN_IF_ERROR(decode_value(values, kReplacementsKey, state.membership.replacements));
+  }
+  if (values.contains(kServersKey)) {
+    ServerRecord record;
+    MINITX_RETURN_IF_ERROR(decode_value(values, kServersKey, record));
+    state.membership.managers = std::move(record.managers);
+    state.membership.has_pending_managers = record.has_pending_managers;
+    state.membership.planned_nodes = std::move(record.planned_nodes);
   }
   MINITX_RETURN_IF_ERROR(decode_value(values, kBallotsKey, state.ballots));
   state.ballots.resize(header.node_count);

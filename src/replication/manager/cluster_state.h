@@ -6,6 +6,7 @@
 //   continuity    the own_ballot of each node
 //   nodes/<n>     the NodeConfig of 64 nodes
 //   replacements  Membership::replacements, once there are any
+//   servers       the managers and the planned nodes of the Membership
 //   acknowledged  acknowledged_membership_version, unless it is 0
 //   failures/<n>  256 failure entries
 //

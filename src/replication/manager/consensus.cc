@@ -152,8 +152,6 @@ void Consensus::run_election() {
     has_only_state_ = false;
     if (status_.accepted_position >= leader->accepted_position) {
       status_.has_merged_state = leader->has_merged_state;
-      status_.first_added_node_id = leader->first_added_node_id;
-      status_.end_added_node_id = leader->end_added_node_id;
     }
     return;
   }
@@ -210,7 +208,6 @@ void Consensus::count_votes() {
   const size_t merged_count = std::ranges::count_if(votes, &PeerStatus::has_merged_state);
   status_.has_merged_state = std::exchange(has_only_state_, false) ||
                              merged_count >= get_majority_count(get_manager_count());
-  if (!status_.has_merged_state) status_.first_added_node_id = status_.end_added_node_id = 0;
   record_term_start();
   confirmed_round_ = 0;
   for (size_t index = 0; index < get_manager_count(); ++index) {
@@ -318,16 +315,6 @@ void Consensus::start_commit(const StateValues& changes, std::optional<size_t> e
   for (size_t index = 0; index < get_manager_count(); ++index) {
     if (followers_[index].has_snapshot) send_update(index, changes, false);
   }
-}
-
-void Consensus::record_added_node(NodeId node_id) {
-  if (node_id != status_.end_added_node_id) status_.first_added_node_id = node_id;
-  status_.end_added_node_id = node_id + 1;
-  schedule_step();
-}
-
-bool Consensus::has_complete_history(NodeId node_id) const {
-  return node_id >= status_.first_added_node_id && node_id < status_.end_added_node_id;
 }
 
 std::vector<std::string> Consensus::list_unmerged_managers() const {

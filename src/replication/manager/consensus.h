@@ -50,10 +50,6 @@ class Consensus final : private ManagerPeers::Observer {
   std::vector<std::string> list_lagging_managers() const;
   // Returns the addresses of the managers that may have stored more than this one.
   std::vector<std::string> list_unmerged_managers() const;
-  // The leader calls this once it has stored a node that it has added itself.
-  void record_added_node(NodeId node_id);
-  // Returns whether this leader has every change that was stored since the node was added.
-  bool has_complete_history(NodeId node_id) const;
 
  private:
   // The leader's view of another manager.

@@ -4,22 +4,8 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "base/safety_rules.h"
-#include "control/former_managers.h"
-#include "control/quorum.h"
-#include "control/replacement_rule.h"
-#include "manager/membership_changes.h"
 
 namespace minitx {
-namespace {
-
-bool has_replica(const Membership& membership, const std::string& address) {
-  return std::ranges::any_of(membership.nodes, [&](const NodeConfig& node) {
-    return std::ranges::count(node.replicas, address, &ReplicaConfig::address) != 0;
-  });
-}
-
-}  // namespace
 
 Leader::Tool::Tool(Leader& leader, ChannelId id)
     : channel([&leader, id](ByteView message) { return leader.handle_tool_message(id, message); },
@@ -33,22 +19,10 @@ Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
       keeper_(keeper),
       consensus_(consensus),
       acceptor_(acceptor),
-      replicas_(options, scheduler, keeper),
+      replicas_(options, scheduler, keeper, *this),
+      membership_(options, scheduler, keeper, replicas_),
       subscribers_(scheduler, replicas_.get_old_disk_detector()),
-      marker_timer_(scheduler) {
-  if (consensus != nullptr) store_former_managers(consensus->get_list().former_addresses);
-}
-
-void Leader::store_former_managers(std::span<const std::string> addresses) {
-  Membership membership = keeper_.get_state().membership;
-  if (!add_former_managers(addresses, membership)) return;
-  ++membership.version;
-  keeper_.modify_state().membership = std::move(membership);
-}
-
-void Leader::reserve_manager_addresses(std::span<const std::string> addresses) {
-  std::ranges::copy(addresses, std::back_inserter(added_manager_addresses_));
-}
+      marker_timer_(scheduler) {}
 
 void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   switch (hello.purpose) {
@@ -100,58 +74,19 @@ void Leader::send_reply(ChannelId id, const Reply& reply) {
   found->second.channel.send(reply);
 }
 
+void Leader::send_change_reply(ChannelId id) {
+  const ClusterState& state = keeper_.get_stored_state();
+  send_reply(id, ChangeReply{state.failure_log.get_epoch(), state.membership});
+}
+
 void Leader::reply_when_stored(ChannelId id) {
-  keeper_.run_when_stored([this, id] {
-    const ClusterState& state = keeper_.get_stored_state();
-    send_reply(id, ChangeReply{state.failure_log.get_epoch(), state.membership});
-  });
+  keeper_.run_when_stored([this, id] { send_change_reply(id); });
 }
 
 Status Leader::check_adoption() const {
   if (!replicas_.is_adopting_state()) return {};
   return make_error(StatusCode::kUnavailable,
                     "the manager is collecting the replicas' state: address={}", address_);
-}
-
-Status Leader::check_confirmation() const {
-  const std::optional<NodeId> node_id = replicas_.find_unconfirmed_node();
-  if (!node_id) return {};
-  return make_error(StatusCode::kUnavailable,
-                    "the manager has not heard from a quorum of a node since it started, so its "
-                    "state may be old; start the node's replicas: node_id={}",
-                    *node_id);
-}
-
-Status Leader::check_manager_addresses(const Membership& membership) const {
-  std::vector<std::string> addresses = added_manager_addresses_;
-  if (consensus_ != nullptr)
-    std::ranges::copy(consensus_->get_list().addresses, std::back_inserter(addresses));
-  for (const std::string& address : addresses) {
-    if (!has_replica(membership, address) || has_replica(keeper_.get_state().membership, address)) {
-      continue;
-    }
-    return make_error(StatusCode::kFailedPrecondition,
-                      "a new replica has the address of a manager; install a cluster.toml that "
-                      "lists the current managers: address={}",
-                      address);
-  }
-  return {};
-}
-
-Status Leader::check_remaining_replicas(const ReplaceReplica& request) {
-  const NodeId node_id = request.node_id;
-  const std::vector<NodeConfig>& stored_nodes = keeper_.get_stored_state().membership.nodes;
-  // The supervisor still counts a replica whose replacement is not stored.
-  if (node_id >= stored_nodes.size() ||
-      encode(stored_nodes[node_id]) != encode(keeper_.get_state().membership.nodes[node_id]) ||
-      !replicas_.get_supervisor(node_id).find_replica(request.old_address)) {
-    return make_error(StatusCode::kUnavailable,
-                      "another change of the node is being stored: node_id={}", node_id);
-  }
-  if (request.accepts_data_loss || !is_rule_enabled(SafetyRule::kReplacementQuorum)) return {};
-  const NodeSupervisor& supervisor = replicas_.get_supervisor(node_id);
-  return check_replacement(node_id, supervisor.get_status().replicas,
-                           *supervisor.find_replica(request.old_address));
 }
 
 Status Leader::handle_request(ChannelId id, const GetClusterStatus&) {
@@ -170,7 +105,7 @@ Status Leader::handle_request(ChannelId id, const ResumeNodes& request) {
 
 Status Leader::handle_request(ChannelId id, const AppendMarker&) {
   // No node may have reached the marker's epoch before.
-  MINITX_RETURN_IF_ERROR(check_confirmation());
+  MINITX_RETURN_IF_ERROR(replicas_.check_confirmation());
   keeper_.modify_state().failure_log.append_entry({.node_id = kMarkerNodeId});
   reply_when_stored(id);
   return {};
@@ -182,14 +117,6 @@ Status Leader::handle_request(ChannelId id, const StoreEvidence& request) {
     replicas_.get_old_disk_detector().store_persisted_lsns();
     keeper_.run_when_stored([this, id, status = get_cluster_status()] { send_reply(id, status); });
   });
-  return {};
-}
-
-Status Leader::handle_request(ChannelId id, const RecordManagers& request) {
-  MINITX_RETURN_IF_ERROR(check_adoption());
-  reserve_manager_addresses(request.added_addresses);
-  store_former_managers(request.former_addresses);
-  reply_when_stored(id);
   return {};
 }
 
@@ -207,85 +134,20 @@ void Leader::schedule_marker_repair(FailureEpoch client_epoch) {
   };
   if (marker_timer_.is_pending() || !needs_marker()) return;
   marker_timer_.start_after(kRepairDelay, [this, needs_marker] {
-    for (; needs_marker() && check_confirmation().ok(); ++repaired_marker_count_) {
+    for (; needs_marker() && replicas_.check_confirmation().ok(); ++repaired_marker_count_) {
       keeper_.modify_state().failure_log.append_entry({.node_id = kMarkerNodeId});
     }
     schedule_marker_repair(0);
   });
 }
 
-Status Leader::check_majorities() const {
-  const std::vector<NodeStatus> nodes = replicas_.get_node_statuses();
-  for (NodeId node_id = 0; node_id < nodes.size(); ++node_id) {
-    const std::vector<ReplicaStatus>& replicas = nodes[node_id].replicas;
-    const size_t answer_count =
-        replicas.size() - std::ranges::count(replicas, ReplicaRole::kDown, &ReplicaStatus::role);
-    // A move of the manager does not ask the nodes that are entirely on its host.
-    const auto is_on_own_host = [&](const ReplicaConfig& replica) {
-      return replica.address.starts_with(address_.substr(0, address_.rfind(':') + 1));
-    };
-    if (std::ranges::all_of(nodes[node_id].config.replicas, is_on_own_host)) continue;
-    if (nodes[node_id].ballot == 0 || answer_count >= get_majority_count(replicas.size())) continue;
-    return make_error(StatusCode::kUnavailable,
-                      "too few replicas confirm that the only manager has not been replaced; start "
-                      "them: node_id={} answer_count={} required_count={}",
-                      node_id, answer_count, get_majority_count(replicas.size()));
-  }
-  return {};
-}
-
-// Only the replicas know whether an only manager has a successor, which may assign the same ids.
-Status Leader::handle_request(ChannelId id, const AddNodes& request) {
-  if (consensus_ == nullptr || consensus_->get_list().addresses.size() > 1 ||
-      request.first_node_id != keeper_.get_state().membership.nodes.size()) {
-    return handle_request<AddNodes>(id, request);
-  }
-  replicas_.poll_replicas([this, id, request] {
-    Status status = check_majorities();
-    if (status.ok()) status = handle_request<AddNodes>(id, request);
-    if (!status.ok()) send_reply(id, Refusal{status.code(), status.message()});
-  });
-  return {};
-}
-
 template <typename MembershipRequest>
 Status Leader::handle_request(ChannelId id, const MembershipRequest& request) {
   MINITX_RETURN_IF_ERROR(check_adoption());
-  Membership membership = keeper_.get_state().membership;
-  const Status change_status = change_membership(request, membership);
-  const bool is_repeated =
-      change_status.ok() && encode(membership) == encode(keeper_.get_state().membership);
-  // Other changes merge with those that the manager has not heard of, but a reused node id cannot.
-  // A repeated request assigns no id, and its nodes start only after the reply.
-  if (std::is_same_v<MembershipRequest, AddNodes> && !is_repeated) {
-    MINITX_RETURN_IF_ERROR(check_confirmation());
-  }
-  MINITX_RETURN_IF_ERROR(change_status);
-  if (!is_repeated) {
-    MINITX_RETURN_IF_ERROR(check_manager_addresses(membership));
-    if constexpr (std::is_same_v<MembershipRequest, ReplaceReplica>) {
-      if (const Status status = check_remaining_replicas(request); !status.ok()) {
-        // The replicas may be absent only because they have moved to a new leader.
-        // Those that have just reconnected are admitted meanwhile.
-        keeper_.run_when_stored([this, id, request, status] {
-          const bool is_final = check_remaining_replicas(request).code() == status.code();
-          send_reply(
-              id, Refusal{is_final ? status.code() : StatusCode::kUnavailable, status.message()});
-        });
-        return {};
-      }
-    }
-    ++membership.version;
-    ClusterState& state = keeper_.modify_state();
-    state.ballots.resize(membership.nodes.size());
-    state.membership = std::move(membership);
-  }
-  keeper_.run_when_stored([this, id] {
-    keeper_.modify_state().acknowledged_membership_version =
-        keeper_.get_stored_state().membership.version;
-    reply_when_stored(id);
+  return membership_.start_change(request, [this, id](const Status& status) {
+    if (!status.ok()) return send_reply(id, Refusal{status.code(), status.message()});
+    send_change_reply(id);
   });
-  return {};
 }
 
 bool Leader::handle_tool_message(ChannelId id, ByteView message) {
@@ -295,7 +157,7 @@ bool Leader::handle_tool_message(ChannelId id, ByteView message) {
                              get_message_type(message));
   if (!std::exchange(tool.has_request, true)) {
     dispatch_message<GetClusterStatus, ResumeNodes, AppendMarker, ReplaceReplica, AddNodes,
-                     EnlargeNode, StoreEvidence, RecordManagers>(
+                     EnlargeNode, StoreEvidence, AddManagers>(
         message, [&](const auto& request) { status = handle_request(id, request); });
   }
   if (!status.ok()) send_refusal(tool.channel.get_connection(), status);

@@ -5,12 +5,13 @@
 
 #include "control/hello_acceptor.h"
 #include "manager/consensus.h"
+#include "manager/membership_controller.h"
 #include "manager/replica_directory.h"
 #include "manager/subscriber_set.h"
 
 namespace minitx {
 
-class Leader {
+class Leader final : private ReplicaDirectory::Observer {
  public:
   // `consensus` is null with etcd. It and the references must outlive the leader.
   Leader(std::string address, uint32_t pid, const ManagerOptions& options, Scheduler& scheduler,
@@ -20,9 +21,6 @@ class Leader {
   void handle_stored_change(const StateChange& change);
   ClusterStatus get_cluster_status() const;
   ReplicaDirectory& get_replicas() { return replicas_; }
-  void store_former_managers(std::span<const std::string> addresses);
-  // This leader gives none of `addresses` to a new replica.
-  void reserve_manager_addresses(std::span<const std::string> addresses);
 
  private:
   using ChannelId = uint64_t;
@@ -33,24 +31,24 @@ class Leader {
     bool has_request = false;
   };
 
+  void handle_membership_sync() override { membership_.handle_membership_sync(); }
+  void handle_planned_replica(const std::string& address) override {
+    membership_.handle_planned_replica(address);
+  }
+  bool is_node_addition_synced(NodeId node_id) override {
+    return membership_.is_node_addition_synced(node_id);
+  }
+
   bool handle_tool_message(ChannelId id, ByteView message);
   Status handle_request(ChannelId id, const GetClusterStatus& request);
   Status handle_request(ChannelId id, const ResumeNodes& request);
   Status handle_request(ChannelId id, const AppendMarker& request);
   Status handle_request(ChannelId id, const StoreEvidence& request);
-  Status handle_request(ChannelId id, const RecordManagers& request);
-  Status handle_request(ChannelId id, const AddNodes& request);
   template <typename MembershipRequest>
   Status handle_request(ChannelId id, const MembershipRequest& request);
   void schedule_marker_repair(FailureEpoch client_epoch);
   Status check_adoption() const;
-  Status check_confirmation() const;
-  // Fails unless a majority of each node that has served has answered the last poll.
-  Status check_majorities() const;
-  // Fails if a replica that `membership` adds has the address of a manager.
-  Status check_manager_addresses(const Membership& membership) const;
-  // Precondition: the request changes the membership.
-  Status check_remaining_replicas(const ReplaceReplica& request);
+  void send_change_reply(ChannelId id);
   void reply_when_stored(ChannelId id);
   template <typename Reply>
   void send_reply(ChannelId id, const Reply& reply);
@@ -61,10 +59,10 @@ class Leader {
   const Consensus* consensus_;
   HelloAcceptor& acceptor_;
   ReplicaDirectory replicas_;
+  MembershipController membership_;
   SubscriberSet subscribers_;
   ChannelId next_channel_id_ = 0;
   std::map<ChannelId, Tool> tools_;
-  std::vector<std::string> added_manager_addresses_;
   FailureEpoch highest_client_epoch_ = 0;
   size_t repaired_marker_count_ = 0;
   Timer marker_timer_;

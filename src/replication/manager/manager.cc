@@ -6,17 +6,25 @@
 #include <map>
 
 #include "base/errors.h"
-#include "control/former_managers.h"
+#include "base/safety_rules.h"
+#include "control/former_addresses.h"
 #include "control/hello_acceptor.h"
+#include "control/manager_list.h"
 #include "control/peer_relay.h"
 #include "manager/graceful_stop.h"
 #include "manager/leader.h"
-#include "manager/manager_list.h"
+#include "manager/list_confirmation.h"
 #include "manager/replacement_detector.h"
 #include "manager/replicated_state_store.h"
+#include "manager/state_adoption.h"
 #include "manager/watcher_set.h"
 
 namespace minitx {
+namespace {
+
+constexpr Duration kConfirmationInterval = 1s;
+
+}  // namespace
 
 class Manager::Implementation final : public StateKeeper::Observer,
                                       public ReplicatedStateStore::Observer {
@@ -48,6 +56,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
     MINITX_RETURN_IF_ERROR(acceptor_.listen(network_, address_));
     if (replicated_store_) replicated_store_->start();
     keeper_.start();
+    apply_confirmation();
     return {};
   }
 
@@ -125,9 +134,9 @@ class Manager::Implementation final : public StateKeeper::Observer,
     }
     if (hello.purpose != ConnectionPurpose::kAdministration) send_addresses(*connection);
     if (leader_) return leader_->accept_connection(std::move(connection), hello);
-    if (!replicated_store_ && hello.purpose == ConnectionPurpose::kControl &&
-        hello.sender_id == kLeaderlessSenderId) {
-      return accept_leaderless_replica(std::move(connection));
+    if (hello.purpose == ConnectionPurpose::kControl &&
+        (awaits_confirmation() || requests_takeover(hello))) {
+      return accept_leaderless_replica(std::move(connection), hello);
     }
     if (const Status& error = keeper_.get_store_error();
         !error.ok() && hello.purpose == ConnectionPurpose::kAdministration) {
@@ -137,19 +146,60 @@ class Manager::Implementation final : public StateKeeper::Observer,
     send_standby_refusal(*connection);
   }
 
+  bool requests_takeover(const Hello& hello) const {
+    return !replicated_store_ && hello.sender_id == kLeaderlessSenderId;
+  }
+
+  bool awaits_confirmation() const {
+    return !confirmation_.get_initial_membership() &&
+           (keeper_.awaits_initial_membership() ||
+            (replicated_store_ && replicated_store_->awaits_list()));
+  }
+
+  void handle_missing_list() override {
+    if (!replicated_store_ || !replicated_store_->awaits_list()) return;
+    confirmation_.query_next_node();
+    confirmation_timer_.start_after(kConfirmationInterval, [this] { handle_missing_list(); });
+  }
+
+  void apply_confirmation() {
+    const std::optional<Membership>& membership = confirmation_.get_initial_membership();
+    if (!membership) return;
+    if (replicated_store_) replicated_store_->confirm_list(get_manager_list(*membership));
+    keeper_.handle_initial_membership();
+  }
+
+  std::optional<Membership> get_initial_membership() const override {
+    return confirmation_.get_initial_membership();
+  }
+
   void send_standby_refusal(Connection& connection) {
+    if (awaits_confirmation()) {
+      return send_refusal(connection, {StatusCode::kUnavailable, kUnconfirmedManagerReason});
+    }
     send_refusal(connection, make_error(StatusCode::kUnavailable,
                                         "the manager is not the leader: address={}", address_));
   }
 
-  // Defers the refusal until the Registration, which has the replica's address, has arrived.
-  void accept_leaderless_replica(std::unique_ptr<Connection> connection) {
+  // Defers the refusal until the Registration, which has the replica's address, has arrived, and
+  // while the list of managers is unconfirmed, until the ReplicaMembership.
+  void accept_leaderless_replica(std::unique_ptr<Connection> connection, const Hello& hello) {
     const uint64_t id = next_channel_id_++;
-    const auto on_message = [this, id](ByteView message) {
+    auto on_message = [this, id, hello, address = std::string()](ByteView message) mutable {
+      MessageChannel& channel = leaderless_channels_.at(id);
       if (const auto registration = decode_message<Registration>(message)) {
-        keeper_.request_takeover(registration->address);
+        address = registration->address;
+        if (requests_takeover(hello)) keeper_.request_takeover(address);
+        if (awaits_confirmation()) {
+          channel.send(GetReplicaMembership{});
+          return true;
+        }
+      } else if (const auto answer = decode_message<ReplicaMembership>(message)) {
+        if (awaits_confirmation()) confirmation_.record_answer(hello.node_id, address, *answer);
+      } else if (!address.empty()) {
+        return true;
       }
-      send_standby_refusal(leaderless_channels_.at(id).get_connection());
+      send_standby_refusal(channel.get_connection());
       return false;
     };
     const auto on_close = [this, id] { leaderless_channels_.erase(uint64_t{id}); };
@@ -175,11 +225,30 @@ class Manager::Implementation final : public StateKeeper::Observer,
 
   void handle_term_end() override { keeper_.restart(); }
 
-  // Returns false, and fails, if this manager has been replaced.
-  bool check_own_address() {
-    if (!is_former_manager(get_stored_state().membership, address_)) return true;
-    handle_fatal_error(make_replaced_manager_error(address_));
+  // Returns whether this manager may lead with the stored membership. Otherwise it exits if it has
+  // been replaced, or joins the later list, before it admits the replica that has reported that.
+  bool check_manager_list() {
+    const Membership& membership = get_stored_state().membership;
+    if (is_former_manager(membership, address_)) {
+      handle_fatal_error(make_replaced_manager_error(address_));
+      return false;
+    }
+    if (!replicated_store_ || !is_rule_enabled(SafetyRule::kLatestManagers)) return true;
+    const ManagerList& own_list = get_consensus()->get_list();
+    ManagerList latest_list = merge_manager_lists(own_list, get_active_managers(membership));
+    if (latest_list.addresses == own_list.addresses) return true;
+    if (leader_) keeper_.restart();
+    replicated_store_->adopt_list(std::move(latest_list));
     return false;
+  }
+
+  // On etcd every list has at most one leader, so a later one in the file counts at once.
+  ManagerList get_own_list() {
+    if (replicated_store_) return get_consensus()->get_list();
+    const ManagerList stored_list = get_manager_list(get_stored_state().membership);
+    const ManagerList file_list = make_manager_list(config_.managers);
+    return stored_list.addresses.empty() || is_successor(file_list, stored_list) ? file_list
+                                                                                 : stored_list;
   }
 
   void destroy_leader() {
@@ -188,23 +257,16 @@ class Manager::Implementation final : public StateKeeper::Observer,
   }
 
   void handle_leadership_gain() override {
-    if (!check_own_address()) return;
+    confirmation_.clear_answers();
+    if (!check_manager_list()) return;
     spdlog::info("the manager leads: address={} failure_epoch={}", address_,
                  get_stored_state().failure_log.get_epoch());
     leadership_start_time_ = scheduler_.get_time();
     leader_ = std::make_unique<Leader>(address_, pid_, options_, scheduler_, keeper_,
                                        get_consensus(), acceptor_);
-    if (get_consensus() && get_consensus()->get_list().addresses.size() == 1) {
-      replacement_detector_.emplace(config_.cluster_id, address_, options_, scheduler_, network_,
-                                    keeper_, leader_->get_replicas());
-    }
-    if (!replicated_store_) {
-      leader_->reserve_manager_addresses(list_manager_addresses(config_.managers));
-      // `replace` may have reached no leader.
-      for (const ManagerConfig& manager : config_.managers) {
-        leader_->store_former_managers(manager.former_addresses);
-      }
-    }
+    replacement_detector_.emplace(config_.cluster_id, address_, options_, scheduler_, network_,
+                                  keeper_, leader_->get_replicas());
+    record_active_managers(get_own_list(), keeper_);
     leader_->get_replicas().set_managers(get_consensus(), config_);
     if (on_stopped_) leader_->get_replicas().prepare_stop();
     watchers_.announce_leadership();
@@ -217,8 +279,9 @@ class Manager::Implementation final : public StateKeeper::Observer,
   }
 
   void handle_stored_change(const StateChange& change) override {
-    leader_->handle_stored_change(change);
-    check_own_address();
+    if (leader_ && (!change.membership || check_manager_list())) {
+      leader_->handle_stored_change(change);
+    }
   }
 
   bool is_isolated() const override {
@@ -249,6 +312,8 @@ class Manager::Implementation final : public StateKeeper::Observer,
   FatalErrorCallback on_fatal_error_;
   // Null with etcd.
   std::unique_ptr<ReplicatedStateStore> replicated_store_;
+  ListConfirmation confirmation_{config_, address_, network_, [this] { apply_confirmation(); }};
+  Timer confirmation_timer_{scheduler_};
   StateKeeper keeper_;
   WatcherSet watchers_;
   std::unique_ptr<Leader> leader_;

@@ -1,13 +1,14 @@
 #include "manager/membership_changes.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
-#include <map>
 #include <tuple>
 
 #include "base/errors.h"
-#include "control/former_managers.h"
+#include "control/former_addresses.h"
+#include "control/manager_list.h"
 
 namespace minitx {
 namespace {
@@ -41,49 +42,16 @@ Status check_node(const NodeConfig& node, absl::flat_hash_set<std::string_view>&
 }
 
 Status check_membership(const Membership& membership) {
-  if (membership.nodes.size() > kMaxNodeCount) {
-    return make_error(StatusCode::kInvalidArgument, "too many nodes: node_count={} limit={}",
-                      membership.nodes.size(), kMaxNodeCount);
+  if (const size_t count = membership.nodes.size() + membership.planned_nodes.size();
+      count > kMaxNodeCount) {
+    return make_error(StatusCode::kInvalidArgument, "too many nodes: node_count={} limit={}", count,
+                      kMaxNodeCount);
   }
   absl::flat_hash_set<std::string_view> addresses;
-  for (const NodeConfig& node : membership.nodes) {
-    MINITX_RETURN_IF_ERROR(check_node(node, addresses));
+  for (const std::vector<NodeConfig>* nodes : {&membership.nodes, &membership.planned_nodes}) {
+    for (const NodeConfig& node : *nodes) MINITX_RETURN_IF_ERROR(check_node(node, addresses));
   }
-  return {};
-}
-
-// A process that still runs at a former address would count as the new replica, with an old log.
-Status check_new_address(const std::string& address, const Membership& membership) {
-  for (const Replacement& replacement : membership.replacements) {
-    if (std::ranges::count(replacement.former_addresses, address) == 0) continue;
-    return make_error(StatusCode::kInvalidArgument,
-                      "the address of a replaced process cannot be used again: address={}",
-                      address);
-  }
-  return {};
-}
-
-// By node id and replica index.
-using Replacements = std::map<std::pair<NodeId, uint32_t>, Replacement>;
-
-Replacements get_replacements(const Membership& membership) {
-  Replacements replacements;
-  for (const Replacement& replacement : membership.replacements) {
-    replacements[{replacement.node_id, replacement.replica_index}] = replacement;
-  }
-  return replacements;
-}
-
-void set_replacements(const Replacements& replacements, Membership& membership) {
-  membership.replacements.clear();
-  for (auto [key, replacement] : replacements) {
-    if (replacement.former_addresses.empty()) continue;
-    std::tie(replacement.node_id, replacement.replica_index) = key;
-    std::vector<std::string>& addresses = replacement.former_addresses;
-    std::ranges::sort(addresses);
-    addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
-    membership.replacements.push_back(std::move(replacement));
-  }
+  return membership.managers.empty() ? Status() : check_manager_addresses(membership.managers);
 }
 
 // Of two copies of a replica's configuration, the later one has the higher rank.
@@ -92,8 +60,33 @@ auto get_rank(const Replacement& moves, const ReplicaConfig& rival, uint64_t mem
                     membership_version);
 }
 
-bool have_same_nodes(const Membership& first, const Membership& second) {
-  return encode(first.nodes, first.replacements) == encode(second.nodes, second.replacements);
+bool have_same_members(Membership first, const Membership& second) {
+  first.version = second.version;
+  return encode(first) == encode(second);
+}
+
+void merge_managers(const Membership& own, const Membership& other, Membership& merged) {
+  set_manager_list(merge_manager_lists(get_manager_list(own), get_manager_list(other)), merged);
+  merged.has_pending_managers = merged.managers.size() > 1 &&
+                                get_active_managers(own).addresses.size() <= 1 &&
+                                get_active_managers(other).addresses.size() <= 1;
+}
+
+// No planned node has served, so a plan that conflicts with the merged nodes can be dropped.
+void merge_planned_nodes(const Membership& later, Membership& merged) {
+  const size_t added_count =
+      std::min(merged.nodes.size() - later.nodes.size(), later.planned_nodes.size());
+  merged.planned_nodes.assign(later.planned_nodes.begin() + added_count, later.planned_nodes.end());
+  if (!check_membership(merged).ok()) merged.planned_nodes.clear();
+}
+
+bool is_repeated(const AddNodes& request, const Membership& membership) {
+  for (size_t index = 0; index < request.nodes.size(); ++index) {
+    const NodeConfig* node =
+        find_present_or_planned_node(membership, request.first_node_id + index);
+    if (node == nullptr || encode(*node) != encode(request.nodes[index])) return false;
+  }
+  return !request.nodes.empty();
 }
 
 }  // namespace
@@ -101,8 +94,6 @@ bool have_same_nodes(const Membership& first, const Membership& second) {
 StatusOr<Membership> merge_memberships(const Membership& own, const Membership& other) {
   MINITX_RETURN_IF_ERROR(check_membership(other));
   Membership merged = own;
-  Replacements replacements = get_replacements(own);
-  Replacements other_replacements = get_replacements(other);
   for (NodeId node_id = 0; node_id < other.nodes.size(); ++node_id) {
     const NodeConfig& other_node = other.nodes[node_id];
     if (node_id == merged.nodes.size()) merged.nodes.push_back(other_node);
@@ -115,24 +106,29 @@ StatusOr<Membership> merge_memberships(const Membership& own, const Membership& 
     }
     node.size_bytes = std::max(node.size_bytes, other_node.size_bytes);
     for (uint32_t index = 0; index < node.replicas.size(); ++index) {
-      Replacement& moves = replacements[{node_id, index}];
-      const Replacement& other_moves = other_replacements[{node_id, index}];
+      const Replacement moves = get_replacement(own, node_id, index);
+      const Replacement other_moves = get_replacement(other, node_id, index);
       if (get_rank(other_moves, node.replicas[index], other.version) >
           get_rank(moves, other_node.replicas[index], own.version)) {
         node.replicas[index] = other_node.replicas[index];
       }
-      moves.version = std::max(moves.version, other_moves.version);
-      std::ranges::copy(other_moves.former_addresses, std::back_inserter(moves.former_addresses));
+      merge_replacement(other_moves, merged);
     }
   }
-  set_replacements(replacements, merged);
-  add_former_managers(get_former_managers(other), merged);
+  merge_managers(own, other, merged);
+  merge_planned_nodes(other.version > own.version ? other : own, merged);
   MINITX_RETURN_IF_ERROR(check_membership(merged));
   const auto get_min_version = [&](const Membership& source) {
-    return source.version + (have_same_nodes(source, merged) ? 0 : 1);
+    return source.version + (have_same_members(source, merged) ? 0 : 1);
   };
   merged.version = std::max(get_min_version(own), get_min_version(other));
   return merged;
+}
+
+const NodeConfig* find_present_or_planned_node(const Membership& membership, size_t node_id) {
+  if (node_id < membership.nodes.size()) return &membership.nodes[node_id];
+  const size_t index = node_id - membership.nodes.size();
+  return index < membership.planned_nodes.size() ? &membership.planned_nodes[index] : nullptr;
 }
 
 Status check_node_id(NodeId node_id, const Membership& membership) {
@@ -147,13 +143,8 @@ Status change_membership(const ReplaceReplica& request, Membership& membership) 
   for (ReplicaConfig& replica : replicas) {
     if (replica.address != request.old_address) continue;
     if (encode(replica) == encode(request.new_replica)) return {};
-    replica = request.new_replica;
-    Replacements replacements = get_replacements(membership);
-    Replacement& moves = replacements[{request.node_id, &replica - replicas.data()}];
-    moves.version = membership.version + 1;
-    moves.former_addresses.push_back(request.old_address);
-    set_replacements(replacements, membership);
-    MINITX_RETURN_IF_ERROR(check_new_address(replica.address, membership));
+    MINITX_RETURN_IF_ERROR(check_unused_address(request.new_replica.address, membership));
+    move_replica(request.node_id, &replica - replicas.data(), request.new_replica, membership);
     return check_membership(membership);
   }
   const bool is_repeated = std::any_of(replicas.begin(), replicas.end(), [&](const auto& replica) {
@@ -165,23 +156,43 @@ Status change_membership(const ReplaceReplica& request, Membership& membership) 
 }
 
 Status change_membership(const AddNodes& request, Membership& membership) {
-  std::vector<NodeConfig>& nodes = membership.nodes;
-  if (request.first_node_id == nodes.size()) {
-    for (const NodeConfig& node : request.nodes) {
-      for (const ReplicaConfig& replica : node.replicas) {
-        MINITX_RETURN_IF_ERROR(check_new_address(replica.address, membership));
-      }
-    }
-    nodes.insert(nodes.end(), request.nodes.begin(), request.nodes.end());
-    return check_membership(membership);
+  if (is_repeated(request, membership)) return {};
+  if (request.first_node_id != membership.nodes.size()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "new nodes must follow the existing ones: first_node_id={} node_count={}",
+                      request.first_node_id, membership.nodes.size());
   }
-  const bool is_repeated =
-      request.first_node_id + request.nodes.size() == nodes.size() &&
-      encode(std::span(nodes).last(request.nodes.size())) == encode(request.nodes);
-  if (is_repeated) return {};
-  return make_error(StatusCode::kFailedPrecondition,
-                    "new nodes must follow the existing ones: first_node_id={} node_count={}",
-                    request.first_node_id, nodes.size());
+  if (!request.nodes.empty() && !membership.planned_nodes.empty()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "other nodes are planned; start their replicas, or run `minitx add-nodes "
+                      "--cancel`: first_node_id={} planned_node_count={}",
+                      request.first_node_id, membership.planned_nodes.size());
+  }
+  for (const NodeConfig& node : request.nodes) {
+    for (const ReplicaConfig& replica : node.replicas) {
+      MINITX_RETURN_IF_ERROR(check_unused_address(replica.address, membership));
+    }
+  }
+  membership.planned_nodes = request.nodes;
+  return check_membership(membership);
+}
+
+Status change_membership(const AddManagers& request, Membership& membership) {
+  MINITX_RETURN_IF_ERROR(check_manager_addresses(request.addresses));
+  if (request.addresses == membership.managers) return {};
+  if (membership.managers != std::vector{request.addresses.front()}) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "managers can be added only to the only manager: requested_managers={} "
+                      "managers={}",
+                      absl::StrJoin(request.addresses, ","),
+                      absl::StrJoin(membership.managers, ","));
+  }
+  for (const std::string& address : std::span(request.addresses).subspan(1)) {
+    MINITX_RETURN_IF_ERROR(check_unused_address(address, membership));
+  }
+  membership.managers = request.addresses;
+  membership.has_pending_managers = true;
+  return {};
 }
 
 Status change_membership(const EnlargeNode& request, Membership& membership) {

@@ -1,6 +1,6 @@
 #include "manager/replacement_detector.h"
 
-#include "control/former_managers.h"
+#include "control/former_addresses.h"
 #include "manager/state_adoption.h"
 
 namespace minitx {

@@ -1,5 +1,5 @@
-// A cluster's only manager has no peer that could tell it that it was replaced. It therefore asks
-// the replicas that do not connect to it, and adopts a membership that lists it as a former
+// No peer tells a leader of its replacement if only the replicas have approved that. It therefore
+// asks the replicas that do not connect to it, and adopts a membership that lists it as a former
 // manager.
 #pragma once
 

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "manager/graceful_stop.h"
+#include "manager/membership_changes.h"
 #include "manager/restored_backup.h"
 #include "manager/state_adoption.h"
 
@@ -18,18 +19,19 @@ ReplicaDirectory::Session::Session(ReplicaDirectory& directory, SessionId id)
           [&directory, id](ByteView message) {
             directory.sessions_.at(id).last_message_time = directory.scheduler_.get_time();
             return dispatch_message<Report, PollReply, DataLossReport, Registration, FailureEntries,
-                                    ReplicaState>(message, [&](const auto& decoded) {
-              return directory.handle_message(id, decoded);
-            });
+                                    ReplicaState, MembershipSynced>(
+                message,
+                [&](const auto& decoded) { return directory.handle_message(id, decoded); });
           },
           [&directory, id] { directory.close_session(id); }),
       last_message_time(directory.scheduler_.get_time()) {}
 
 ReplicaDirectory::ReplicaDirectory(const ManagerOptions& options, Scheduler& scheduler,
-                                   StateKeeper& keeper)
+                                   StateKeeper& keeper, Observer& observer)
     : options_(options),
       scheduler_(scheduler),
       keeper_(keeper),
+      observer_(observer),
       inherited_node_count_(keeper.get_state().membership.nodes.size()),
       witnesses_(scheduler, keeper,
                  [this](NodeId node_id, Task on_done) {
@@ -79,6 +81,22 @@ std::optional<NodeId> ReplicaDirectory::find_unconfirmed_node() const {
     return std::nullopt;
   }
   return found - supervisors_.begin();
+}
+
+Status ReplicaDirectory::check_confirmation() const {
+  const std::optional<NodeId> node_id = find_unconfirmed_node();
+  if (!node_id) return {};
+  return make_error(StatusCode::kUnavailable,
+                    "the manager has not heard from a quorum of a node since it started, so its "
+                    "state may be old; start the node's replicas: node_id={}",
+                    *node_id);
+}
+
+size_t ReplicaDirectory::count_synced_replicas(NodeId node_id, uint64_t min_version) const {
+  return std::count_if(attached_sessions_.lower_bound({node_id, 0}),
+                       attached_sessions_.lower_bound({node_id + 1, 0}), [&](const auto& entry) {
+                         return sessions_.at(entry.second).synced_membership_version >= min_version;
+                       });
 }
 
 void ReplicaDirectory::handle_node_confirmation() {
@@ -162,6 +180,12 @@ bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
     return true;
   }
   if (!std::exchange(session.report, report)) schedule_admission(id);
+  return true;
+}
+
+bool ReplicaDirectory::handle_message(SessionId id, const MembershipSynced& synced) {
+  sessions_.at(id).synced_membership_version = synced.version;
+  observer_.handle_membership_sync();
   return true;
 }
 
@@ -259,9 +283,13 @@ void ReplicaDirectory::admit_session(SessionId id) {
       hello.node_id < supervisors_.size()
           ? supervisors_[hello.node_id].find_replica(session.registration->address)
           : std::nullopt;
-  if (replica_index) {
+  if (replica_index && observer_.is_node_addition_synced(hello.node_id)) {
     attach_session(id, *replica_index);
+    observer_.handle_membership_sync();
   } else {
+    if (is_planned(session) && session.report->status.is_intact) {
+      observer_.handle_planned_replica(session.registration->address);
+    }
     refuse_session(id);
   }
   if (adoption_timer_.is_pending() && has_enough_reports()) adoption_timer_.cancel();
@@ -290,11 +318,18 @@ void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
   supervisor.handle_report(replica_index, *std::exchange(session.report, std::nullopt));
 }
 
+bool ReplicaDirectory::is_planned(const Session& session) const {
+  const NodeConfig* node =
+      find_present_or_planned_node(keeper_.get_state().membership, session.hello.node_id);
+  return node != nullptr && std::ranges::count(node->replicas, session.registration->address,
+                                               &ReplicaConfig::address) != 0;
+}
+
 void ReplicaDirectory::refuse_session(SessionId id) {
   Session& session = sessions_.at(id);
   // The replica may belong to a membership that this manager is yet to adopt.
-  const StatusCode code =
-      find_unconfirmed_node() ? StatusCode::kUnavailable : StatusCode::kNotFound;
+  const StatusCode code = find_unconfirmed_node() || is_planned(session) ? StatusCode::kUnavailable
+                                                                         : StatusCode::kNotFound;
   send_refusal(session.channel.get_connection(),
                make_error(code, "the replica is not a member of the cluster: node_id={} address={}",
                           session.hello.node_id, session.registration->address));

@@ -6,14 +6,27 @@
 #include <map>
 #include <set>
 
+#include "control/membership_messages.h"
 #include "manager/node_supervisor.h"
 
 namespace minitx {
 
 class ReplicaDirectory final : private NodeSupervisor::Host {
  public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // A result of count_synced_replicas may have grown.
+    virtual void handle_membership_sync() = 0;
+    // A replica of a planned node has connected, and has a formatted directory.
+    virtual void handle_planned_replica(const std::string& address) = 0;
+    // Until this returns true, the replicas of the node are not admitted, so it does not serve.
+    virtual bool is_node_addition_synced(NodeId node_id) = 0;
+  };
+
   // The references must outlive the directory.
-  ReplicaDirectory(const ManagerOptions& options, Scheduler& scheduler, StateKeeper& keeper);
+  ReplicaDirectory(const ManagerOptions& options, Scheduler& scheduler, StateKeeper& keeper,
+                   Observer& observer);
 
   // `consensus` is null with etcd. It and `config` must outlive the directory.
   void set_managers(Consensus* consensus, const ClusterConfig& config);
@@ -31,6 +44,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // Returns a node whose replicas may have failure entries or membership changes that this manager
   // has not heard of.
   std::optional<NodeId> find_unconfirmed_node() const;
+  // Fails if there is such a node.
+  Status check_confirmation() const;
   bool is_stopping() const override { return is_stopping_; }
   // Precondition: the node is in the stored membership.
   NodeSupervisor& get_supervisor(NodeId node_id) { return supervisors_[node_id]; }
@@ -38,6 +53,9 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool is_attached(NodeId node_id, size_t replica_index) const {
     return attached_sessions_.contains({node_id, replica_index});
   }
+  // Counts the node's attached replicas whose disks have `min_version` of the membership or a later
+  // one.
+  size_t count_synced_replicas(NodeId node_id, uint64_t min_version) const;
   bool has_attached_majority() const { return 2 * attached_sessions_.size() > replica_count_; }
   // Fails with kUnavailable, after merging the rest, if a node is not in the stored membership.
   Status merge_evidence(const StoreEvidence& evidence);
@@ -52,6 +70,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
     Hello hello;
     std::optional<Registration> registration;
     bool awaits_replica_state = false;
+    uint64_t synced_membership_version = 0;
     // The latest report, while the session is not attached.
     std::optional<Report> report;
     // Set once the session is attached to its node's supervisor.
@@ -65,6 +84,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
 
   bool handle_message(SessionId id, const Registration& registration);
   bool handle_message(SessionId id, const Report& report);
+  bool handle_message(SessionId id, const MembershipSynced& synced);
   bool handle_message(SessionId id, const PollReply& reply);
   bool handle_message(SessionId id, const DataLossReport& report);
   // Returns false if a node id is invalid.
@@ -79,6 +99,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void schedule_admission(SessionId id);
   void admit_session(SessionId id);
   void attach_session(SessionId id, size_t replica_index);
+  // Returns whether the replica, which is not admitted, is about to become a member.
+  bool is_planned(const Session& session) const;
   void refuse_session(SessionId id);
   void close_session(SessionId id);
   void close_silent_sessions();
@@ -95,6 +117,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   const ManagerOptions& options_;
   Scheduler& scheduler_;
   StateKeeper& keeper_;
+  Observer& observer_;
   // Nodes with a lower id were not added by this manager, and may have a newer state.
   size_t inherited_node_count_;
   WitnessRegistry witnesses_;

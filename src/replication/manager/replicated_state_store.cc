@@ -4,11 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/errors.h"
+#include "control/manager_list.h"
 #include "manager/cluster_state.h"
-#include "manager/manager_list.h"
 
 namespace minitx {
 namespace {
@@ -22,7 +21,7 @@ ReplicatedStateStore::ReplicatedStateStore(const ClusterConfig& config, std::str
                                            Network& network, StateStore& local_store,
                                            Observer& observer)
     : cluster_id_(config.cluster_id),
-      file_managers_(config.managers),
+      file_list_(make_manager_list(config.managers)),
       address_(std::move(address)),
       options_(options),
       scheduler_(scheduler),
@@ -44,35 +43,46 @@ void ReplicatedStateStore::start() {
 Status ReplicatedStateStore::start_consensus() {
   // Another cluster's state could otherwise win an election, and overwrite the other copies.
   MINITX_RETURN_IF_ERROR(decode_state(cluster_id_, copy_.get_values()).status());
-  ManagerList list = copy_.get_manager_list();
-  if (copy_.get_position().version == 0 && list.former_addresses.empty()) list = {};
-  const std::vector<std::string> file_addresses = list_manager_addresses(file_managers_);
-  if (copy_.is_override_obsolete(file_addresses)) list = {};
-  if (is_divergent(file_managers_, list) || is_outdated(file_addresses, list)) {
-    spdlog::warn(
-        "cluster.toml has an outdated list of managers, or one that `replace` did not "
-        "derive from the stored list: managers={}",
-        absl::StrJoin(list.addresses, ","));
-  } else {
-    list = merge_former_addresses({file_addresses}, list);
-  }
-  MINITX_RETURN_IF_ERROR(check_addresses(list.addresses));
-  // handle_write starts the consensus once the list is stored.
-  copy_.set_manager_list(std::move(list));
-  if (copy_.is_stored()) restart_consensus();
   evidence_reporter_.schedule_report();
+  const ManagerList& stored_list = copy_.get_manager_list();
+  const bool has_state = copy_.get_position().version != 0;
+  // The releases up to 0.3.0 stored no list, or only one that differed from that of the file.
+  const bool uses_file =
+      stored_list.addresses.empty() || copy_.is_override_obsolete(file_list_.addresses);
+  const ManagerList list = uses_file ? file_list_ : stored_list;
+  if (has_state && check_addresses(list.addresses).ok()) {
+    if (list.addresses != file_list_.addresses) {
+      spdlog::warn("the manager uses its stored list, from which cluster.toml differs: managers={}",
+                   absl::StrJoin(list.addresses, ","));
+    }
+    start_with_list(list);
+  } else if (confirmed_list_) {
+    start_with_list(*confirmed_list_);
+  } else {
+    awaits_list_ = true;
+    observer_.handle_missing_list();
+  }
   return {};
 }
 
+void ReplicatedStateStore::confirm_list(const ManagerList& list) {
+  confirmed_list_ = list;
+  if (awaits_list_) start_with_list(list);
+}
+
+void ReplicatedStateStore::start_with_list(const ManagerList& list) {
+  awaits_list_ = false;
+  // handle_write starts the consensus once the list is stored.
+  copy_.set_manager_list(list);
+  if (copy_.is_stored()) restart_consensus();
+}
+
 Status ReplicatedStateStore::check_addresses(const std::vector<std::string>& addresses) const {
-  if (std::ranges::count(addresses, address_) == 0 || addresses.size() > kMaxManagerCount ||
-      std::set(addresses.begin(), addresses.end()).size() != addresses.size()) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "the managers must be distinct and include this one: address={} managers={} "
-                      "max_count={}",
-                      address_, absl::StrJoin(addresses, ","), kMaxManagerCount);
-  }
-  return {};
+  MINITX_RETURN_IF_ERROR(check_manager_addresses(addresses));
+  if (std::ranges::count(addresses, address_) != 0) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "the managers must include this one: address={} managers={}", address_,
+                    absl::StrJoin(addresses, ","));
 }
 
 void ReplicatedStateStore::adopt_list(ManagerList list) {
@@ -96,16 +106,13 @@ void ReplicatedStateStore::restart_consensus() {
 }
 
 Status ReplicatedStateStore::change_addresses(const SetManagers& request) {
+  if (!consensus_) return {StatusCode::kUnavailable, kUnconfirmedManagerReason};
   const ManagerList& list = consensus_->get_list();
   if (request.addresses == list.addresses) return {};
   MINITX_ASSIGN_OR_RETURN(const size_t index, find_replaced_manager(list, request.addresses));
   if (list.addresses[index] == address_ || consensus_->get_peers().find_status(index) != nullptr) {
     return make_error(StatusCode::kUnavailable, "the manager to replace is running: address={}",
                       list.addresses[index]);
-  }
-  if (request.is_forced && (consensus_->find_leader_address() == nullptr || find_next_list())) {
-    adopt_list({request.addresses});
-    return {};
   }
   if (!consensus_->is_leader() || find_next_list()) {
     return make_error(StatusCode::kUnavailable, "the manager is not the leader: address={}",
@@ -129,7 +136,7 @@ std::optional<ManagerList> ReplicatedStateStore::find_next_list() const {
 
 void ReplicatedStateStore::accept_connection(std::unique_ptr<Connection> connection,
                                              const Hello& hello) {
-  if (!consensus_) return;
+  if (!consensus_ && !awaits_list_) return;
   const auto added = new_connections_.emplace(new_connections_.end());
   const auto on_message = [this, added, index = hello.sender_id](ByteView message) {
     return handle_first_message(added, index, message);
@@ -161,6 +168,12 @@ bool ReplicatedStateStore::handle_first_message(NewConnectionIterator connection
 Status ReplicatedStateStore::admit_peer(uint64_t index, const ManagerList& list,
                                         MessageChannel& channel) {
   const std::vector<std::string>& addresses = list.addresses;
+  // A peer connects only with a stored or confirmed list. This manager connects back to it.
+  if (!consensus_) {
+    MINITX_RETURN_IF_ERROR(check_addresses(addresses));
+    if (awaits_list_ && !is_outdated(addresses, file_list_)) start_with_list(list);
+    return {};
+  }
   if (addresses == copy_.get_manager_list().addresses ||
       is_successor(list, copy_.get_manager_list())) {
     MINITX_RETURN_IF_ERROR(check_addresses(addresses));

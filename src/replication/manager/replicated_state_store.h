@@ -2,7 +2,9 @@
 // decides which of them leads: load completes only once this manager is elected.
 //
 // The replacement of a manager is the last change under the old list. Whichever leader commits it
-// adopts the new list, and the other managers adopt that when it connects to them.
+// adopts the new list, and the other managers adopt that when it connects to them. A manager
+// without a state, or whose stored list lacks its address, takes no part in the consensus until a
+// peer or confirm_list gives it a list.
 #pragma once
 
 #include <list>
@@ -21,6 +23,8 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
     virtual ~Observer() = default;
     // The operation in progress, if any, never completes.
     virtual void handle_term_end() = 0;
+    // awaits_list has become true.
+    virtual void handle_missing_list() = 0;
     virtual void handle_fatal_error(Status error) = 0;
   };
 
@@ -32,7 +36,12 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
   void start();
   // For ConnectionPurpose::kConsensus.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
-  // Returns nullptr until the local copy is loaded.
+  bool awaits_list() const { return awaits_list_; }
+  // Precondition: replicas have confirmed `list`, which includes this manager.
+  void confirm_list(const ManagerList& list);
+  // Switches to a later list. Precondition: `list` includes this manager, which has a consensus.
+  void adopt_list(ManagerList list);
+  // Returns nullptr until the local copy is loaded and has a list.
   Consensus* get_consensus() { return consensus_.get(); }
   EvidenceReporter& get_evidence_reporter() { return evidence_reporter_; }
 
@@ -58,8 +67,7 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
 
   Status start_consensus();
   Status check_addresses(const std::vector<std::string>& addresses) const;
-  // Precondition: check_addresses accepts the list.
-  void adopt_list(ManagerList list);
+  void start_with_list(const ManagerList& list);
   void restart_consensus();
   Status change_addresses(const SetManagers& request);
   // Returns the successor of the present list, if the state has one. It may not be committed.
@@ -70,13 +78,15 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
   void handle_write();
 
   const ClusterId cluster_id_;
-  const std::vector<ManagerConfig> file_managers_;
+  const ManagerList file_list_;
   const std::string address_;
   const ManagerOptions& options_;
   Scheduler& scheduler_;
   Network& network_;
   Observer& observer_;
   StateCopy copy_;
+  std::optional<ManagerList> confirmed_list_;
+  bool awaits_list_ = false;
   std::unique_ptr<Consensus> consensus_;
   EvidenceReporter evidence_reporter_;
   std::list<NewConnection> new_connections_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "control/manager_list.h"
 #include "manager/membership_changes.h"
 #include "protocol/restore_marker.h"
 
@@ -79,6 +80,19 @@ Status adopt_membership(const Membership& membership, StateKeeper& keeper) {
   state.membership = std::move(merged);
   raise_ballots(state);
   return {};
+}
+
+void record_active_managers(const ManagerList& list, StateKeeper& keeper) {
+  Membership membership = keeper.get_state().membership;
+  const ManagerList stored_list = get_manager_list(membership);
+  // Only the file of a manager on etcd can have a replaced address.
+  if (stored_list.addresses.empty() && is_outdated(list.addresses, stored_list)) return;
+  bool has_changed = set_manager_list(merge_manager_lists(list, stored_list), membership);
+  if (list.addresses.size() > 1)
+    has_changed |= std::exchange(membership.has_pending_managers, false);
+  if (!has_changed) return;
+  ++membership.version;
+  keeper.modify_state().membership = std::move(membership);
 }
 
 Status adopt_image_size(NodeId node_id, uint64_t image_bytes, StateKeeper& keeper) {

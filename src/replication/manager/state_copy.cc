@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
-#include "manager/manager_list.h"
+#include "control/legacy_membership.h"
+#include "control/manager_list.h"
 
 namespace minitx {
 namespace {
@@ -24,6 +25,24 @@ struct AddressOverride {
   MINITX_FIELDS(file_addresses, addresses)
 };
 
+// How version 0.4.0 stored a StoreEvidence.
+struct LegacyEvidence {
+  FailureEntries failure_entries;
+  std::vector<KnownLsn> known_lsns;
+  std::vector<LegacyMembership> memberships;
+  MINITX_FIELDS(failure_entries, known_lsns, memberships)
+};
+
+void migrate_evidence(Bytes& value) {
+  const std::optional<LegacyEvidence> legacy = decode<LegacyEvidence>(value);
+  if (!legacy || decode<StoreEvidence>(value)) return;
+  StoreEvidence evidence{legacy->failure_entries, legacy->known_lsns};
+  for (const LegacyMembership& membership : legacy->memberships) {
+    evidence.memberships.push_back(migrate_membership(membership));
+  }
+  value = encode(evidence);
+}
+
 template <typename Value>
 Status extract_value(StateValues& values, const std::string& key, Value& value) {
   const auto node = values.extract(key);
@@ -32,6 +51,13 @@ Status extract_value(StateValues& values, const std::string& key, Value& value) 
 }
 
 }  // namespace
+
+Status extract_displaced_evidence(StateValues& values, StoreEvidence& evidence) {
+  if (const auto found = values.find(kEvidenceKey); found != values.end()) {
+    migrate_evidence(found->second);
+  }
+  return extract_value(values, kEvidenceKey, evidence);
+}
 
 StateCopy::StateCopy(Scheduler& scheduler, StateStore& store, Task on_progress)
     : scheduler_(scheduler),
@@ -67,12 +93,7 @@ Status StateCopy::decode_state(StoredState stored) {
     override_file_addresses_ = address_override.file_addresses;
   }
   MINITX_RETURN_IF_ERROR(extract_value(values_, kManagerListKey, manager_list_));
-  // The evidence of release 0.4.0 ends before StoreEvidence::watermarks.
-  if (const auto found = values_.find(kEvidenceKey);
-      found != values_.end() && !decode<StoreEvidence>(found->second)) {
-    found->second += encode(std::vector<ReplicaWatermark>());
-  }
-  return extract_value(values_, kEvidenceKey, evidence_);
+  return extract_displaced_evidence(values_, evidence_);
 }
 
 bool StateCopy::has_disk_fault() const {

@@ -9,6 +9,9 @@
 
 namespace minitx {
 
+// Moves the evidence, if there is any, out of the values of a manager's own store.
+Status extract_displaced_evidence(StateValues& values, StoreEvidence& evidence);
+
 class StateCopy {
  public:
   // `on_progress` runs after each write. The references must outlive the copy.

@@ -71,6 +71,7 @@ void StateKeeper::watch_leader() {
     if (*version != version_) {
       version_ = *version;
       version_time_ = scheduler_.get_time();
+      awaits_initial_membership_ = false;
     }
     if (version_ == 0 || scheduler_.get_time() - version_time_ >= options_.leader_timeout) {
       return load_state();
@@ -131,10 +132,16 @@ void StateKeeper::handle_loaded_state(const StoredState& stored) {
   stored_state_ = *state;
   state_ = *std::move(state);
   if (state_.membership.version == 0) {
-    state_.membership = {1, config_.nodes};
-    state_.ballots.resize(config_.nodes.size());
+    state_.membership = observer_.get_initial_membership().value_or(Membership{});
+    state_.ballots.resize(state_.membership.nodes.size());
   }
-  start_write();
+  awaits_initial_membership_ = state_.membership.version == 0;
+  if (!awaits_initial_membership_) return start_write();
+  timer_.start_after(options_.leader_renewal_interval, [this] { start(); });
+}
+
+void StateKeeper::handle_initial_membership() {
+  if (awaits_initial_membership_ && timer_.is_pending()) timer_.defer([this] { start(); });
 }
 
 void StateKeeper::retry_after_error(const Status& error) {
@@ -149,6 +156,7 @@ void StateKeeper::retry_after_error(const Status& error) {
 }
 
 void StateKeeper::drop_leadership() {
+  awaits_initial_membership_ = false;
   is_writing_ = false;
   is_write_requested_ = false;
   waiting_tasks_.clear();

@@ -19,6 +19,8 @@ class StateKeeper {
   class Observer {
    public:
     virtual ~Observer() = default;
+    // The store is empty. Without a result, the keeper loads it again later.
+    virtual std::optional<Membership> get_initial_membership() const = 0;
     // The state may be old or empty: no store can prove that it was not reverted.
     virtual void handle_leadership_gain() = 0;
     // Unstored changes and the tasks that wait for them are dropped.
@@ -43,6 +45,10 @@ class StateKeeper {
   // Records that the replica at `replica_address` finds no leader. On etcd, a standby takes over at
   // its next poll if the leader is isolated, and has a majority of no node or of fewer nodes.
   void request_takeover(const std::string& replica_address);
+  // Returns whether the last load found an empty store and no initial membership.
+  bool awaits_initial_membership() const { return awaits_initial_membership_; }
+  // Call when Observer::get_initial_membership has gained a result.
+  void handle_initial_membership();
   // Returns the error of the last operation on etcd, unless that only lost a compare-and-swap.
   const Status& get_store_error() const { return store_error_; }
 
@@ -82,6 +88,7 @@ class StateKeeper {
 
   bool is_stopped_ = false;
   bool is_leader_ = false;
+  bool awaits_initial_membership_ = false;
   bool is_takeover_requested_ = false;
   // The time of the last request_takeover, by replica address.
   std::map<std::string, TimePoint> takeover_request_times_;

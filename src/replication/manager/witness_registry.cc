@@ -20,6 +20,9 @@ WitnessRegistry::WitnessRegistry(Scheduler& scheduler, const StateKeeper& keeper
 void WitnessRegistry::set_managers(Consensus* consensus, const ClusterConfig& config) {
   consensus_ = consensus;
   update_nodes();
+  // cluster.toml also lists the planned nodes, which have not served.
+  const Membership& membership = keeper_.get_stored_state().membership;
+  if (config.nodes.size() <= membership.nodes.size() + membership.planned_nodes.size()) return;
   for (NodeId node_id = nodes_.size(); node_id < config.nodes.size(); ++node_id) {
     nodes_.emplace_back();
     update_node(node_id, config.nodes[node_id]);
@@ -28,7 +31,6 @@ void WitnessRegistry::set_managers(Consensus* consensus, const ClusterConfig& co
 
 void WitnessRegistry::add_node(NodeId node_id, bool is_inherited) {
   is_inherited_.push_back(is_inherited);
-  if (!is_inherited && consensus_ != nullptr) consensus_->record_added_node(node_id);
   nodes_.resize(std::max(nodes_.size(), is_inherited_.size()));
   nodes_[node_id] = {};
   update_node(node_id, keeper_.get_stored_state().membership.nodes[node_id]);
@@ -49,9 +51,7 @@ void WitnessRegistry::update_node(NodeId node_id, const NodeConfig& config) {
     if (!address.empty()) replacement_addresses_.insert(config.replicas[index].address);
     address = config.replicas[index].address;
   }
-  const bool has_complete_history =
-      node_id < is_inherited_.size() &&
-      (!is_inherited_[node_id] || (consensus_ && consensus_->has_complete_history(node_id)));
+  const bool has_complete_history = node_id < is_inherited_.size() && !is_inherited_[node_id];
   node.may_have_served = !has_complete_history ||
                          keeper_.get_state().failure_log.find_latest_entry(node_id) != nullptr;
 }

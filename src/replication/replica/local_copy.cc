@@ -53,7 +53,7 @@ LocalCopy::LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions&
       checkpoint_timer_(scheduler),
       background_io_timer_(scheduler) {}
 
-void LocalCopy::open() {
+void LocalCopy::open(const Status& address_status) {
   begin_operation();
   const StatusOr<ReplicaMetadata> metadata = read_metadata(disk_);
   Status status = metadata.status();
@@ -65,6 +65,9 @@ void LocalCopy::open() {
                         "node_id={} expected_cluster_id={:016x} expected_node_id={}",
                         disk_.get_directory(), metadata->cluster_id, metadata->node_id, cluster_id_,
                         node_id_);
+  } else if (!address_status.ok()) {
+    foreign_file_prefix_ = fmt::format("{}address-", kForeignPrefix);
+    status = address_status;
   } else if (metadata.ok() && !metadata->replica_state.empty()) {
     // An interrupted erasure may have left another node's log under this metadata.
     status = make_error(StatusCode::kNotFound, "the copy is incomplete: directory={}",

@@ -34,7 +34,8 @@ class LocalCopy final : private StorageHandler {
             Scheduler& scheduler, Disk& disk, Observer& observer);
 
   // The copy is busy from each of these calls until handle_copy_change.
-  void open();
+  // The directory counts as foreign unless `address_status` is ok.
+  void open(const Status& address_status);
   void truncate_log(Lsn last_lsn);
   // Leaves an empty copy that is not intact until mark_intact. Foreign files, and those without
   // valid metadata, are only renamed.
@@ -59,6 +60,7 @@ class LocalCopy final : private StorageHandler {
   bool has_lost_chunk() const { return is_loaded() && is_damaged() && !is_replacing_damage_; }
   // Leads to handle_copy_loss.
   void drop_damaged_copy();
+  bool has_foreign_files() const { return !foreign_file_prefix_.empty(); }
   bool is_loaded() const { return state_ != nullptr; }
   // Returns why the directory holds no usable copy; ok if it is loaded or busy.
   const Status& get_missing_reason() const { return missing_reason_; }
@@ -141,7 +143,7 @@ class LocalCopy final : private StorageHandler {
   // The damaged data still has its whole log.
   bool is_log_valid_ = false;
   bool is_replacing_damage_ = false;
-  // Set while the directory holds another node's files.
+  // Set while the directory holds the files of another node or address.
   std::string foreign_file_prefix_;
   Ballot ballot_ = 0;
   Lsn persisted_lsn_ = 0;

@@ -46,13 +46,8 @@ bool ManagerLink::handle_message(ByteView message) {
   unanswered_report_count_ = 0;
   silent_indexes_.erase(manager_index_);
   if (const auto list = decode_message<ManagerAddresses>(message)) {
-    has_received_list_ = expects_list_ = true;
     return std::ranges::count(list->addresses, addresses_[manager_index_]) == 0 ||
-           set_addresses(list->addresses);
-  }
-  // That manager leads alone, on an empty directory and a file from before `add-managers`.
-  if (expects_list_ && !has_received_list_ && get_message_type(message) != Refusal::kType) {
-    return false;
+           observer_.is_manager_list_outdated(list->addresses) || set_addresses(list->addresses);
   }
   if (get_message_type(message) == CurrentBallot::kType) {
     retry_count_ = 0;
@@ -94,11 +89,14 @@ bool ManagerLink::set_addresses(const std::vector<std::string>& addresses) {
   reconnect_index_.reset();
   if (!timer_.is_pending()) return true;
   watcher_.set_addresses(addresses_);
-  if (current == addresses.end()) {
-    is_registered_ = false;
-    connect();
-  }
+  if (current == addresses.end()) renew_registration();
   return true;
+}
+
+void ManagerLink::renew_registration() {
+  if (!timer_.is_pending()) return;
+  is_registered_ = false;
+  connect();
 }
 
 void ManagerLink::retry_managers() {
@@ -117,7 +115,6 @@ bool ManagerLink::choose_relay() {
 
 void ManagerLink::connect(bool is_relayed) {
   is_relayed_ = is_relayed;
-  has_received_list_ = false;
   is_leader_announced_ = false;
   channel_.connect(network_, addresses_[is_relayed ? relay_index_ : manager_index_]);
   unanswered_report_count_ = 0;

@@ -20,6 +20,7 @@ class ManagerLink {
     // relay the connection to the manager at that index.
     virtual void send_registration(MessageChannel& channel, std::optional<size_t> target_index) = 0;
     virtual void send_report(MessageChannel& channel) = 0;
+    virtual bool is_manager_list_outdated(const std::vector<std::string>& addresses) const = 0;
     // As MessageChannel::MessageCallback.
     virtual bool handle_manager_message(ByteView message) = 0;
   };
@@ -33,6 +34,9 @@ class ManagerLink {
   // Returns false, and changes nothing, if `addresses` is empty or too long.
   bool set_addresses(const std::vector<std::string>& addresses);
   const std::vector<std::string>& get_addresses() const { return addresses_; }
+  // Replaces the connection, if the link has been started, so that the leader gets a new
+  // Registration.
+  void renew_registration();
   // Sends a report at the end of this pass.
   void schedule_report();
   MessageChannel& get_channel() { return channel_; }
@@ -76,9 +80,6 @@ class ManagerLink {
   uint32_t unanswered_report_count_ = 0;
   bool is_registered_ = false;
   std::optional<size_t> reconnect_index_;
-  // ManagerAddresses has arrived on the current connection, and on any connection.
-  bool has_received_list_ = false;
-  bool expects_list_ = false;
   // The manager has announced its leadership, but may have refused this connection just before.
   bool is_leader_announced_ = false;
   std::set<size_t> silent_indexes_;

@@ -1,55 +1,71 @@
 #include "replica/membership_file.h"
 
 #include "base/errors.h"
+#include "control/legacy_membership.h"
 #include "storage/restore_source.h"
 #include "storage/storage.h"
 
 namespace minitx {
 namespace {
 
-struct StoredMembership {
+// The payload of the releases up to 0.4.0.
+struct LegacyRecord {
   ClusterId cluster_id = 0;
-  Membership membership;
+  LegacyMembership membership;
   MINITX_FIELDS(cluster_id, membership)
 };
 
-Membership decode_membership(ClusterId cluster_id, const MirroredValue& value) {
-  std::optional<StoredMembership> stored = decode<StoredMembership>(value.payload);
-  return stored && stored->cluster_id == cluster_id ? std::move(stored->membership) : Membership{};
-}
-
 }  // namespace
 
-StatusOr<Membership> read_stored_membership(Disk& disk, ClusterId cluster_id) {
-  MINITX_ASSIGN_OR_RETURN(const MirroredValue value,
-                          read_value_to_overwrite(disk, kMembershipName));
-  return decode_membership(cluster_id, value);
+MembershipRecord decode_membership_record(ClusterId cluster_id, const MirroredValue& value) {
+  std::optional<MembershipRecord> record = decode<MembershipRecord>(value.payload);
+  if (const auto legacy = decode<LegacyRecord>(value.payload)) {
+    record = {legacy->cluster_id, migrate_membership(legacy->membership)};
+  }
+  return record && record->cluster_id == cluster_id ? *std::move(record)
+                                                    : MembershipRecord{cluster_id};
 }
 
-MembershipFile::MembershipFile(ClusterId cluster_id, Scheduler& scheduler, Disk& disk,
-                               FailureCallback on_failure)
+StatusOr<MembershipRecord> read_membership_record(Disk& disk, ClusterId cluster_id) {
+  MINITX_ASSIGN_OR_RETURN(const MirroredValue value,
+                          read_value_to_overwrite(disk, kMembershipName));
+  return decode_membership_record(cluster_id, value);
+}
+
+StatusOr<Membership> read_stored_membership(Disk& disk, ClusterId cluster_id) {
+  MINITX_ASSIGN_OR_RETURN(MembershipRecord record, read_membership_record(disk, cluster_id));
+  return std::move(record.membership);
+}
+
+MembershipFile::MembershipFile(ClusterId cluster_id, std::string address, Scheduler& scheduler,
+                               Disk& disk, FailureCallback on_failure)
     : cluster_id_(cluster_id),
+      address_(std::move(address)),
       on_failure_(std::move(on_failure)),
       context_{StorageOptions{}, disk, scheduler, *this} {}
 
-StatusOr<Membership> MembershipFile::load_membership() {
+StatusOr<MembershipRecord> MembershipFile::load_record() {
   MINITX_ASSIGN_OR_RETURN(backup_id_, read_backup_id(context_.disk, cluster_id_));
-  return read_stored_membership(context_.disk, cluster_id_);
+  return read_membership_record(context_.disk, cluster_id_);
 }
 
-void MembershipFile::store_membership(const Membership& membership) {
-  if (membership.version <= stored_version_) return;
+void MembershipFile::store_membership(const Membership& membership, Task on_synced) {
   if (!file_) {
     const StatusOr<MirroredValue> value = read_value_to_overwrite(context_.disk, kMembershipName);
     // After a lack of descriptors, the next call tries again.
     if (value.status().code() == StatusCode::kResourceExhausted) return;
     if (!value.ok()) return on_failure_(value.status());
     file_ = std::make_unique<MirroredFile>(context_, kMembershipName, *value);
-    stored_version_ = decode_membership(cluster_id_, *value).version;
-    if (membership.version <= stored_version_) return;
+    const MembershipRecord record = decode_membership_record(cluster_id_, *value);
+    if (record.address == address_ && !record.is_released) {
+      stored_version_ = record.membership.version;
+    }
   }
-  stored_version_ = membership.version;
-  file_->store(encode(StoredMembership{cluster_id_, membership}));
+  if (!stored_version_ || membership.version > *stored_version_) {
+    stored_version_ = membership.version;
+    file_->store(encode(MembershipRecord{cluster_id_, membership, address_}));
+  }
+  file_->wait_until_durable(std::move(on_synced));
 }
 
 }  // namespace minitx

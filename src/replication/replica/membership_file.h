@@ -1,5 +1,6 @@
 // A replica's durable copy of the membership, from which a manager with an old or empty state
-// recovers it, and the id of the backup with which the replica has joined the cluster.
+// recovers it, the address to which its data directory belongs, and the id of the backup with which
+// the replica has joined the cluster.
 #pragma once
 
 #include <memory>
@@ -9,7 +10,21 @@
 
 namespace minitx {
 
-// Changes no file. Returns version 0 if the file is missing, damaged or from another cluster.
+// The payload of the mirrored file kMembershipName.
+struct MembershipRecord {
+  ClusterId cluster_id = 0;
+  Membership membership;
+  // Empty until a replica of a release after 0.4.0 starts on the directory.
+  std::string address;
+  // `minitx release` has set `address`, and no replica has started on the directory since.
+  bool is_released = false;
+  MINITX_FIELDS(cluster_id, membership, address, is_released)
+};
+
+// These return no address and membership version 0 if the file is missing, damaged or from another
+// cluster.
+MembershipRecord decode_membership_record(ClusterId cluster_id, const MirroredValue& value);
+StatusOr<MembershipRecord> read_membership_record(Disk& disk, ClusterId cluster_id);
 StatusOr<Membership> read_stored_membership(Disk& disk, ClusterId cluster_id);
 
 class MembershipFile final : private FailureOnlyStorageHandler {
@@ -17,25 +32,27 @@ class MembershipFile final : private FailureOnlyStorageHandler {
   using FailureCallback = absl::AnyInvocable<void(Status)>;
 
   // `scheduler` and `disk` must outlive the file. `on_failure` reports an I/O error.
-  MembershipFile(ClusterId cluster_id, Scheduler& scheduler, Disk& disk,
+  MembershipFile(ClusterId cluster_id, std::string address, Scheduler& scheduler, Disk& disk,
                  FailureCallback on_failure);
 
-  // Returns the result of read_stored_membership.
-  StatusOr<Membership> load_membership();
-  // The result of read_backup_id. Valid after load_membership.
+  StatusOr<MembershipRecord> load_record();
+  // The result of read_backup_id. Valid after load_record.
   uint64_t get_backup_id() const { return backup_id_; }
-  // Does not wait for the disk, and does nothing if that version is stored. Precondition: the
-  // directory holds no foreign files, because they are renamed before an erasure.
-  void store_membership(const Membership& membership);
+  // Stores the address and `membership`, unless the file has that version. Runs `on_synced` once
+  // they are durable, possibly inside this call, or never if the process lacks a descriptor.
+  // Precondition: the directory holds no foreign files, because they are renamed before an erasure.
+  void store_membership(const Membership& membership, Task on_synced);
 
  private:
   void handle_storage_failure(const Status& failure) override { on_failure_(failure); }
 
   const ClusterId cluster_id_;
+  const std::string address_;
   FailureCallback on_failure_;
   StorageContext context_;
   std::unique_ptr<MirroredFile> file_;
-  uint64_t stored_version_ = 0;
+  // Empty until the file has address_.
+  std::optional<uint64_t> stored_version_;
   uint64_t backup_id_ = 0;
 };
 

@@ -1,42 +1,27 @@
 #include "replica/replica.h"
 
 #include "base/errors.h"
+#include "replica/offline_writer.h"
 #include "replica/replica_core.h"
 
 namespace minitx {
 namespace {
 
-// Owns itself from its construction until the directory is formatted.
-class DirectoryFormatter final : private FailureOnlyStorageHandler {
+class DirectoryFormatter final : public OfflineWriter {
  public:
-  DirectoryFormatter(Scheduler& scheduler, Disk& disk, DiskCallback callback)
-      : scheduler_(scheduler),
-        storage_({}, disk, scheduler, *this),
-        callback_(std::move(callback)) {}
-
-  static void run(std::unique_ptr<DirectoryFormatter> self, const ReplicaMetadata& metadata) {
-    DirectoryFormatter& formatter = *self;
-    formatter.self_ = std::move(self);
-    formatter.storage_.format(metadata,
-                              [&formatter](const Status& status) { formatter.finish(status); });
-  }
+  DirectoryFormatter(Scheduler& scheduler, Disk& disk, ReplicaMetadata metadata,
+                     DiskCallback callback)
+      : OfflineWriter(scheduler, std::move(callback)),
+        metadata_(std::move(metadata)),
+        storage_({}, disk, scheduler, *this) {}
 
  private:
-  void finish(const Status& status) {
-    if (!self_) return;
-    scheduler_.start_timer(TimePoint::min(), [self = std::move(self_), status]() mutable {
-      DiskCallback callback = std::move(self->callback_);
-      self.reset();
-      callback(status);
-    });
+  void start_writes() override {
+    storage_.format(metadata_, [this](const Status& status) { finish_writes(status); });
   }
 
-  void handle_storage_failure(const Status& failure) override { finish(failure); }
-
-  Scheduler& scheduler_;
+  const ReplicaMetadata metadata_;
   Storage storage_;
-  DiskCallback callback_;
-  std::unique_ptr<DirectoryFormatter> self_;
 };
 
 }  // namespace
@@ -45,9 +30,8 @@ void format_replica_directory(ClusterId cluster_id, NodeId node_id, Scheduler& s
                               Disk& disk, DiskCallback callback) {
   Status status = read_metadata(disk).status();
   if (status.code() == StatusCode::kNotFound) {
-    return DirectoryFormatter::run(
-        std::make_unique<DirectoryFormatter>(scheduler, disk, std::move(callback)),
-        {cluster_id, node_id});
+    return OfflineWriter::run_writer(std::make_unique<DirectoryFormatter>(
+        scheduler, disk, ReplicaMetadata{cluster_id, node_id}, std::move(callback)));
   }
   if (status.ok()) {
     status =

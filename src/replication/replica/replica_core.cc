@@ -9,6 +9,7 @@
 #include "control/administration_messages.h"
 #include "control/quorum.h"
 #include "protocol/node_links.h"
+#include "replica/directory_release.h"
 
 namespace minitx {
 namespace {
@@ -28,8 +29,9 @@ ReplicaCore::ReplicaCore(ClusterConfig config, NodeId node_id, std::string addre
       options_(options),
       scheduler_(scheduler),
       network_(network),
+      directory_(disk.get_directory()),
       on_fatal_error_(std::move(on_fatal_error)),
-      membership_file_(config_.cluster_id, scheduler, disk,
+      membership_file_(config_.cluster_id, address_, scheduler, disk,
                        [this](Status error) { handle_fatal_error(std::move(error)); }),
       copy_(config_.cluster_id, node_id, options_, scheduler, disk, *this),
       follower_(options_, scheduler, copy_, *this),
@@ -45,16 +47,18 @@ Status ReplicaCore::start() {
   if (config_.managers.empty()) {
     return {StatusCode::kInvalidArgument, "the cluster has no manager: manager_count=0"};
   }
-  if (is_rule_enabled(SafetyRule::kStoredMembership)) {
-    MINITX_ASSIGN_OR_RETURN(membership_, membership_file_.load_membership());
-  }
+  MINITX_ASSIGN_OR_RETURN(MembershipRecord record, membership_file_.load_record());
+  Status address_status = check_directory_address(record, address_, directory_);
+  if (record.is_released && !address_status.ok()) return address_status;
+  if (is_rule_enabled(SafetyRule::kStoredMembership)) membership_ = std::move(record.membership);
+  update_manager_addresses();
   if (membership_.version == 0) membership_.nodes = config_.nodes;
   config_.nodes = membership_.nodes;
   prepare_routes(network_, config_.nodes);
   MINITX_RETURN_IF_ERROR(acceptor_.listen(network_, address_));
   follower_.set_voter(!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum));
   update_image_location();
-  copy_.open();
+  copy_.open(address_status);
   return {};
 }
 
@@ -233,11 +237,12 @@ void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
       tools_.at(id).send(ReplicaStatusReply{status});
       return true;
     }
-    const auto request = decode_message<SetManagers>(message);
-    if (request ? !change_managers(request->addresses)
-                : !decode_message<GetReplicaStatus>(message)) {
-      return false;
+    if (const auto request = decode_message<SetManagers>(message)) {
+      const Status status = change_managers(id, *request);
+      if (!status.ok()) send_refusal(tools_.at(id).get_connection(), status);
+      return status.ok();
     }
+    if (!decode_message<GetReplicaStatus>(message)) return false;
     tools_.at(id).send(ReplicaStatusReply{get_status()});
     return true;
   };
@@ -376,7 +381,7 @@ void ReplicaCore::handle_copy_change() {
   follower_.handle_copy_change();
   if (!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum)) follower_.set_voter(true);
   check_missing_copy();
-  store_membership();
+  if (copy_.is_loaded()) store_membership();
   manager_.start();
   manager_.schedule_report();
   continue_exit();

@@ -6,7 +6,9 @@
 #include <memory>
 #include <set>
 
+#include "control/administration_messages.h"
 #include "control/hello_acceptor.h"
+#include "control/membership_messages.h"
 #include "control/peer_relay.h"
 #include "node/participant.h"
 #include "replica/backup_source.h"
@@ -97,7 +99,6 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool handle_message(const ExitPermission& permission);
   bool handle_message(const CatchUpProgress& progress);
   bool handle_message(const FailureEntries& entries);
-  bool handle_message(const Membership& membership);
   bool handle_message(const Poll& poll);
   bool handle_message(const GetReplicaState& request);
   bool handle_message(const Refusal& refusal);
@@ -106,9 +107,6 @@ class ReplicaCore final : private LocalCopy::Observer,
   // Must precede every Report.
   void send_new_failure_entries(MessageChannel& channel);
   void send_poll_reply(const Poll& poll);
-  void store_membership();
-  // Returns false if `addresses` is invalid or outdated.
-  bool change_managers(const std::vector<std::string>& addresses);
   // See Report::terms.
   std::vector<PrimaryTerm> list_identifying_terms();
   Report create_report();
@@ -116,6 +114,16 @@ class ReplicaCore final : private LocalCopy::Observer,
   void report_data_losses();
   std::string describe_problem();
   void add_statistics(ReplicaStatus& status);
+
+  // The membership, in replica_core_membership.cc.
+  bool handle_message(const Membership& membership);
+  bool handle_message(const GetReplicaMembership& request);
+  bool is_manager_list_outdated(const std::vector<std::string>& addresses) const override;
+  void update_manager_addresses();
+  // `on_synced` never runs if the directory holds foreign files.
+  void store_membership(Task on_synced = [] {});
+  // Answers the tool, unless this fails.
+  Status change_managers(uint64_t tool_id, const SetManagers& request);
 
   // `nodes` equals membership_.nodes.
   ClusterConfig config_;
@@ -125,12 +133,14 @@ class ReplicaCore final : private LocalCopy::Observer,
   const ReplicaOptions options_;
   Scheduler& scheduler_;
   Network& network_;
+  const std::string directory_;
   PreconnectedNetwork replication_network_{scheduler_, network_};
   FatalErrorCallback on_fatal_error_;
 
   // Version 0, with the nodes of cluster.toml, until a manager has sent the membership.
   Membership membership_;
   MembershipFile membership_file_;
+  uint64_t synced_membership_version_ = 0;
   FailureLog failure_log_;
   // The manager has, or will ask for, this many leading entries of failure_log_.
   FailureEpoch manager_epoch_ = 0;

@@ -3,7 +3,7 @@
 
 #include "base/errors.h"
 #include "base/safety_rules.h"
-#include "control/former_managers.h"
+#include "control/membership_messages.h"
 #include "protocol/data_loss.h"
 #include "protocol/node_links.h"
 #include "replica/replica_core.h"
@@ -43,6 +43,7 @@ void ReplicaCore::send_registration(MessageChannel& channel, std::optional<size_
                             membership_.version == 0 ? 0 : compute_membership_digest(membership_),
                             copy_.is_loaded() ? copy_.get_storage().get_image().get_size() : 0,
                             membership_file_.get_backup_id()});
+  channel.send(MembershipSynced{synced_membership_version_});
   manager_epoch_ = failure_log_.get_epoch();
 }
 
@@ -67,8 +68,9 @@ void ReplicaCore::send_new_failure_entries(MessageChannel& channel) {
 
 bool ReplicaCore::handle_manager_message(ByteView message) {
   return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, HandOver, Membership,
-                          ExitPermission, CatchUpProgress, GetReplicaState, Refusal>(
-      message, [this](const auto& decoded) { return handle_message(decoded); });
+                          ExitPermission, CatchUpProgress, GetReplicaState, GetReplicaMembership,
+                          Refusal>(message,
+                                   [this](const auto& decoded) { return handle_message(decoded); });
 }
 
 bool ReplicaCore::handle_message(const CurrentBallot& current) {
@@ -135,44 +137,6 @@ void ReplicaCore::merge_logged_failures() {
   const FailureEpoch epoch = logged.find_common_epoch(failure_log_.create_summary());
   const Status status = failure_log_.merge_entries(epoch, logged.get_entries_after(epoch));
   MINITX_CHECK(status.ok(), "{}", status.message());
-}
-
-void ReplicaCore::store_membership() {
-  if (copy_.is_loaded()) membership_file_.store_membership(membership_);
-}
-
-bool ReplicaCore::handle_message(const Membership& membership) {
-  if (membership.version <= membership_.version) return true;
-  if (std::ranges::any_of(membership.nodes, [](const NodeConfig& node) {
-        return node.size_bytes > kMaxNodeBytes || node.replicas.empty();
-      })) {
-    return false;
-  }
-  membership_ = membership;
-  store_membership();
-  config_.nodes = membership.nodes;
-  prepare_routes(network_, config_.nodes);
-  if (!is_member(address_)) step_down();
-  if (primary_) primary_->update_followers(*find_node());
-  if (participant_) participant_->update_membership(membership);
-  follower_.check_membership();
-  update_image_location();
-  check_missing_copy();
-  return true;
-}
-
-bool ReplicaCore::change_managers(const std::vector<std::string>& addresses) {
-  if (addresses.size() == 1 && addresses != manager_.get_addresses()) {
-    // That manager would lead beside the present ones.
-    if (manager_.get_addresses().size() > 1) return false;
-    // Only the replicas can tell the old manager that it was replaced.
-    Membership membership = membership_;
-    if (membership.version != 0 && add_former_managers(manager_.get_addresses(), membership)) {
-      ++membership.version;
-      handle_message(membership);
-    }
-  }
-  return manager_.set_addresses(addresses);
 }
 
 bool ReplicaCore::may_discard_record(Lsn lsn) const {

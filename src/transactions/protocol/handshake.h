@@ -86,14 +86,20 @@ struct Replacement {
   MINITX_FIELDS(node_id, replica_index, version, former_addresses)
 };
 
-// The current nodes, indexed by node id.
+// The current nodes, indexed by node id, and the managers.
 struct Membership {
   static constexpr MessageType kType = 4;
   uint64_t version = 0;
   std::vector<NodeConfig> nodes;
   // Sorted by node id and replica index. They decide which copy has a replica's newer address.
   std::vector<Replacement> replacements;
-  MINITX_FIELDS(version, nodes, replacements)
+  // The managers' addresses. Empty in a membership that a release up to 0.4.0 has stored.
+  std::vector<std::string> managers;
+  // The first of `managers` was the only one, and leads alone until another has connected to it.
+  bool has_pending_managers = false;
+  // These get the next node ids, each once all its replicas have connected to the leader.
+  std::vector<NodeConfig> planned_nodes;
+  MINITX_FIELDS(version, nodes, replacements, managers, has_pending_managers, planned_nodes)
 };
 
 // A version does not identify a membership, because managers that have lost their state reuse it.

@@ -86,7 +86,8 @@ TEST(MembershipChangesTest, RepeatedRequestsChangeNothing) {
     EXPECT_TRUE(change_membership(AddNodes{2, {make_node(2)}}, membership).ok());
     EXPECT_TRUE(change_membership(ReplaceReplica{0, "host0:1", {"new:1"}}, membership).ok());
   }
-  EXPECT_EQ(membership.nodes.size(), 3);
+  EXPECT_EQ(membership.nodes.size(), 2);
+  EXPECT_EQ(membership.planned_nodes.size(), 1);
   EXPECT_EQ(membership.nodes[0].replicas[0].address, "new:1");
 }
 

@@ -9,7 +9,7 @@
 #include "manager/manager.h"
 #include "protocol/message_channel.h"
 #include "simulated_env/disk.h"
-#include "unit/known_bugs.h"
+#include "unit/manager/stateless_replica.h"
 #include "unit/safety_rules.h"
 
 namespace minitx {
@@ -21,6 +21,7 @@ struct ManagerMachine {
 
   void kill() {
     if (process && process->is_alive()) process->kill();
+    replica.reset();
     manager.reset();
     store.reset();
     mount.reset();
@@ -36,6 +37,7 @@ struct ManagerMachine {
   const std::string address;
   SimulatedDisk disk;
   Status fatal_error;
+  std::unique_ptr<StatelessReplica> replica;
   std::unique_ptr<SimulatedProcess> process;
   std::unique_ptr<Disk> mount;
   std::unique_ptr<StateStore> store;
@@ -66,6 +68,7 @@ class ConsensusTest : public testing::Test {
     machine.store = create_file_state_store(process, *machine.mount);
     machine.manager = std::make_unique<Manager>(config, machine.address, 1, process, process,
                                                 *machine.store, options_);
+    machine.replica = std::make_unique<StatelessReplica>(config, machine.address, tool_);
     ASSERT_TRUE(
         machine.manager->start([&](const Status& error) { machine.fatal_error = error; }).ok());
   }
@@ -103,6 +106,9 @@ class ConsensusTest : public testing::Test {
   }
   // Returns whether the manager confirms the change.
   bool set_size(size_t index, uint64_t size_bytes) {
+    StatelessReplica& replica = *machines_[index].replica;
+    replica.request_admission();
+    world_.run_until([&] { return !replica.awaits_admission(); }, 1s);
     return send_request(index, ConnectionPurpose::kAdministration, EnlargeNode{0, size_bytes});
   }
   template <typename Request>
@@ -123,9 +129,9 @@ class ConsensusTest : public testing::Test {
     return is_confirmed;
   }
   // Returns whether the manager approves the managers of `config`.
-  bool set_managers(size_t index, const ClusterConfig& config, bool is_forced = false) {
+  bool set_managers(size_t index, const ClusterConfig& config) {
     return send_request(index, ConnectionPurpose::kConsensus,
-                        SetManagers{list_manager_addresses(config.managers), is_forced});
+                        SetManagers{list_manager_addresses(config.managers)});
   }
   // Adds a machine, and returns config_ with it in place of the manager at `index`.
   ClusterConfig plan_move(size_t index) {
@@ -343,7 +349,6 @@ TEST_F(ConsensusTest, TermOfAFormerListDisplacesNoLaterChange) {
   }
   for (const size_t index : {1, 2}) machines_[index].kill();
   const ClusterConfig config = plan_move(1);
-  ASSERT_TRUE(set_managers(0, config, true));
   start_manager(3, config);
   ASSERT_TRUE(wait_for_leader({0, 3}));
   ASSERT_TRUE(set_size(leader_index_, 2));
@@ -369,14 +374,13 @@ TEST_F(ConsensusTest, LateManagerRestoresAChangeThatTheLeaderLacks) {
   EXPECT_EQ(get_size(), 2);
 }
 
-TEST_F(ConsensusTest, MinorityApprovesNoMoveUnlessItIsForced) {
+TEST_F(ConsensusTest, MinorityApprovesNoMoveButJoinsAListThatReplicasConfirm) {
   start_all();
   isolate_manager(0);
   world_.run_for(1s);
   const ClusterConfig config = plan_move(1);
   EXPECT_FALSE(set_managers(0, config));
   for (const size_t index : {1, 2}) machines_[index].kill();
-  ASSERT_TRUE(set_managers(0, config, true));
   start_manager(3, config);
   EXPECT_TRUE(wait_for_leader({0, 3}));
 }
@@ -501,80 +505,6 @@ TEST_F(ConsensusTest, OverrideOfVersion1IsIgnoredIfTheFileHasChanged) {
   world_.run_for(5s);
   ASSERT_TRUE(wait_for_leader({0, 1, 2}));
   EXPECT_TRUE(get_status().lagging_managers.empty());
-}
-
-TEST_F(ConsensusTest, ReplicaCannotHaveTheAddressOfAManager) {
-  start_all();
-  const auto purpose = ConnectionPurpose::kAdministration;
-  EXPECT_FALSE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {machines_[1].address}}));
-  EXPECT_TRUE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {"replica:2"}}));
-}
-
-TEST_F(ConsensusTest, ReplicaCannotHaveTheAddressOfAnAddedManagerThatHasNotConnected) {
-  config_.managers.resize(1);
-  start_manager(0);
-  ASSERT_TRUE(wait_for_leader({0}));
-  const auto purpose = ConnectionPurpose::kAdministration;
-  ASSERT_TRUE(send_request(0, purpose, RecordManagers{{machines_[1].address}}));
-  EXPECT_FALSE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {machines_[1].address}}));
-  EXPECT_TRUE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {"replica:2"}}));
-}
-
-TEST_F(ConsensusTest, ReplicaCannotHaveTheAddressOfAManagerOnEtcd) {
-  config_.etcd_endpoints = {"http://etcd:2379"};
-  start_manager(0);
-  ASSERT_TRUE(wait_for_leader({0}));
-  const auto purpose = ConnectionPurpose::kAdministration;
-  EXPECT_FALSE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {machines_[1].address}}));
-  EXPECT_TRUE(send_request(0, purpose, ReplaceReplica{0, "replica:1", {"replica:2"}}));
-}
-
-TEST_F(ConsensusTest, AddressOfAnAddedManagerStaysReservedAfterARestart) {
-  config_.managers.resize(1);
-  start_manager(0);
-  ASSERT_TRUE(wait_for_leader({0}));
-  const auto purpose = ConnectionPurpose::kAdministration;
-  ASSERT_TRUE(send_request(0, purpose, RecordManagers{{machines_[1].address}}));
-  machines_[0].kill();
-  start_manager(0);
-  ASSERT_TRUE(wait_for_leader({0}));
-  const bool is_accepted =
-      send_request(0, purpose, ReplaceReplica{0, "replica:1", {machines_[1].address}});
-  EXPECT_KNOWN_BUG("ADD1", EXPECT_FALSE(is_accepted));
-}
-
-// Managers 1 and 2 keep their list and elect a leader, but no manager of another list reaches them.
-class SecondListTest : public ConsensusTest {
- protected:
-  void SetUp() override {
-    start_all();
-    machines_[0].kill();
-    ASSERT_TRUE(wait_for_leader({1, 2}));
-    config_ = plan_move(1);
-    config_ = plan_move(2);
-  }
-};
-
-TEST_F(SecondListTest, ForcedMovesOfRunningManagersGiveNoSecondLeader) {
-  start_partitioned_managers({0, 3, 4});
-  EXPECT_KNOWN_BUG("LATE4", EXPECT_FALSE(wait_for_leader({0, 3, 4})));
-}
-
-TEST_F(SecondListTest, CopiesAtNewAddressesGiveNoSecondLeader) {
-  config_ = plan_move(0);
-  for (ManagerConfig& manager : config_.managers) manager.former_addresses.clear();
-  for (const size_t index : {3, 4, 5}) {
-    machines_[index].disk.restore_snapshot(machines_[0].disk.take_snapshot());
-  }
-  start_partitioned_managers({3, 4, 5});
-  EXPECT_KNOWN_BUG("LATE4", EXPECT_FALSE(wait_for_leader({3, 4, 5})));
-}
-
-TEST_F(SecondListTest, EmptiedManagerWithAnOutdatedFileIsNoSecondLeader) {
-  config_.managers.resize(1);
-  machines_[0].disk.restore_snapshot();
-  start_partitioned_managers({0});
-  EXPECT_KNOWN_BUG("LATE4", EXPECT_FALSE(wait_for_leader({0})));
 }
 
 TEST_F(ConsensusTest, ManagerWhoseDiskFailsIsReported) {

@@ -120,6 +120,7 @@ TEST_F(AdministrationTest, AddedAndEnlargedNodesServe) {
   ASSERT_TRUE(execute_request(AddNodes{1, {{kNodeBytes, {{added.address}}}}}).ok());
   ASSERT_TRUE(execute_request(EnlargeNode{0, 2 * kNodeBytes}).ok());
   start_machine(added);
+  wait_until([&] { return added.get_status().is_serving; });
   wait_until_healthy();
   wait_until([&] { return coordinator_->get_nodes()[0].size_bytes == 2 * kNodeBytes; });
   const TransactionResult result = execute(Minitransaction().add(0, kNodeBytes, 1).add(1, 0, 1));

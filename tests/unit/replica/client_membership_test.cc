@@ -75,6 +75,7 @@ TEST_F(ClientMembershipTest, FirstRequestReachesAnAddedNodeWhileAReplicaIsSilent
   format_directory(added, config_.cluster_id);
   submit_change(AddNodes{1, {{kNodeBytes, {{added.address}}}}});
   start_machine(added);
+  wait_until([&] { return added.get_status().is_serving; });
   wait_until_healthy();
   isolate_machine(get_replica(2));
   ASSERT_EQ(coordinator_->get_nodes().size(), 1);

@@ -20,7 +20,8 @@ TEST_F(MalformedMembershipTest, OversizedNodeStopsNoReplica) {
     membership->nodes[0].size_bytes = 2 * kMaxNodeBytes;
     return std::vector{encode(Membership::kType, *membership)};
   });
-  ASSERT_TRUE(execute_request(EnlargeNode{0, 2 * kNodeBytes}).ok());
+  // No replica stores the edited membership, so the request does not succeed.
+  ASSERT_EQ(execute_request(EnlargeNode{0, 2 * kNodeBytes}).code(), StatusCode::kUnavailable);
   world_.run_for(100ms);
   world_.get_network().set_message_editor({});
   ASSERT_GT(edit_count, 0);

@@ -141,7 +141,7 @@ TEST_F(ManagerStateTest, RepeatedAdditionDoesNotWaitForTheAddedNode) {
 
   EXPECT_TRUE(execute_request(addition).ok());
   EXPECT_EQ(execute_request(AddNodes{2, {{kNodeBytes, {{"added:2"}}}}}).code(),
-            StatusCode::kUnavailable);
+            StatusCode::kFailedPrecondition);
 }
 
 TEST_F(ManagerStateTest, ReplicaOfAnUnknownAddressWaitsForTheMembership) {

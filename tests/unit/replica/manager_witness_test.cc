@@ -1,5 +1,4 @@
 // Standby managers as witnesses of old disks, and during graceful stops.
-#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -99,7 +98,7 @@ TEST_F(ManagerWitnessTest, RestartedManagersDoNotWaitForAnAddedNodeThatNeverStar
   for (const size_t index : {0, 1, 3}) machines_[index].kill();
   for (const size_t index : {0, 1, 3}) start_machine(machines_[index]);
   world_.run_for(10s);
-  EXPECT_KNOWN_BUG("LOCK3", EXPECT_TRUE(get_replica(0).get_status().is_serving));
+  EXPECT_TRUE(get_replica(0).get_status().is_serving);
 }
 
 TEST_F(ManagerWitnessTest, RestartOfAllManagersWaitsForTheLastOne) {
@@ -119,7 +118,12 @@ TEST_F(ManagerWitnessTest, RepeatedFirstStartWaitsForTheLastManager) {
   for (TestMachine& machine : machines_) machine.disk.restore_snapshot();
   format_directory(get_replica(0), config_.cluster_id);
   coordinator_.reset();
-  for (const size_t index : {0, 2, 3}) start_machine(machines_[index]);
+  // The replica runs only until it has confirmed the managers' list.
+  const SimulatedDisk::Snapshot formatted_disk = get_replica(0).disk.take_snapshot();
+  for (TestMachine& machine : machines_) start_machine(machine);
+  wait_until([&] { return get_leading_manager().manager->is_leader(); });
+  get_replica(0).kill();
+  get_replica(0).disk.restore_snapshot(formatted_disk);
   world_.run_for(5s);
   for (TestMachine& machine : machines_) machine.kill();
   machines_[3].disk.restore_snapshot(witness_disk);

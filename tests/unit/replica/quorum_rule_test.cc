@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "control/replacement_rule.h"
-#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -45,15 +44,48 @@ TEST_F(QuorumRuleTest, OnlyOneOfConcurrentReplacementsIsStored) {
   EXPECT_EQ(stored_count, 1);
 }
 
-TEST_F(QuorumRuleTest, ReplacementWithoutARemainingMajorityNeedsTheOverride) {
+TEST_F(QuorumRuleTest, ReplacementWithoutARemainingMajorityIsRefused) {
   start_cluster(3);
   increment_counter();
   for (const size_t index : {1, 2}) get_replica(index).kill();
   world_.run_for(1s);
-  ReplaceReplica request = make_replacement(1);
-  EXPECT_EQ(execute_request(request).code(), StatusCode::kFailedPrecondition);
-  request.accepts_data_loss = true;
-  EXPECT_TRUE(execute_request(request).ok());
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_EQ(execute_request(make_replacement(index)).code(), StatusCode::kFailedPrecondition);
+  }
+}
+
+TEST_F(QuorumRuleTest, AbsentReplicaOfARestartedNodeIsReplacedOnlyAfterResume) {
+  start_cluster(3);
+  increment_counter();
+  for (const size_t index : {0, 1, 2}) get_replica(index).kill();
+  for (const size_t index : {0, 1}) start_machine(get_replica(index));
+  wait_until_operator_is_needed();
+  EXPECT_EQ(execute_request(make_replacement(2)).code(), StatusCode::kFailedPrecondition);
+  ASSERT_EQ(resume_without({&get_replica(2)}).message(), "");
+  EXPECT_EQ(read_counter(), 1);
+  ASSERT_EQ(execute_request(make_replacement(2)).message(), "");
+  start_machine(add_machine("spare2:1", 0));
+  wait_until_healthy();
+}
+
+TEST_F(QuorumRuleTest, SoleSurvivorGetsTwoNewReplicasAfterResume) {
+  start_cluster(3);
+  write_bulk_data();
+  increment_counter();
+  for (const size_t index : {1, 2}) get_replica(index).kill();
+  world_.run_for(5s);
+  ASSERT_EQ(resume_without({&get_replica(1), &get_replica(2)}).message(), "");
+  wait_until([&] { return get_node_status().replicas[1].is_declared_destroyed; });
+  EXPECT_EQ(execute_request(make_replacement(0)).code(), StatusCode::kFailedPrecondition);
+  for (const size_t index : {1, 2}) {
+    const ReplaceReplica request = make_replacement(index);
+    ASSERT_EQ(execute_request(request).message(), "");
+    start_machine(add_machine(request.new_replica.address, 0));
+    wait_until([&] { return get_node_status().is_available; });
+    EXPECT_EQ(read_counter(), 1);
+  }
+  wait_until_healthy();
+  expect_equal_images();
 }
 
 // The parameter says whether the replica restarts before the truncation.
@@ -97,8 +129,7 @@ TEST_F(QuorumRuleTest, ReplicaThatAbortsAnImportIsNotReplacedWithoutAMajority) {
   follower.disk.set_stalled(true);
   get_replica(0).kill();
   world_.run_for(2s);
-  const Status status = execute_request(make_replacement(2));
-  EXPECT_KNOWN_BUG("DONE3", EXPECT_FALSE(status.ok()));
+  EXPECT_EQ(execute_request(make_replacement(2)).code(), StatusCode::kFailedPrecondition);
 }
 
 TEST_F(QuorumRuleTest, StalledPrimaryWithoutASuccessorCausesNoLoopOfElections) {
@@ -202,9 +233,8 @@ TEST_F(QuorumRuleTest, MoveBackToARunningFormerVoterLosesNoUpdate) {
   start_machine(get_manager());
   world_.run_for(5s);
   ASSERT_TRUE(is_voter(get_replica(1).get_status()));
-  ReplaceReplica request{0, spare.address, {get_replica(1).address}};
-  // The address is refused even without the check of the quorum.
-  request.accepts_data_loss = true;
+  const ReplaceReplica request{0, spare.address, {get_replica(1).address}};
+  // The address is refused before the check of the quorum.
   EXPECT_EQ(execute_request(request).code(), StatusCode::kInvalidArgument);
   world_.run_for(5s);
   for (TestMachine* machine : {&get_replica(0), &spare}) start_machine(*machine);
@@ -234,6 +264,7 @@ TEST_F(QuorumRuleTest, EmptyReplicasDoNotReviveADeposedPrimary) {
 TEST_F(QuorumRuleTest, ReplicasIgnoreAnEmptiedManagerThatLeadsAlone) {
   start_cluster(3);
   config_.managers = {{get_manager().address}, {"second:1"}, {"third:1"}};
+  ASSERT_TRUE(execute_request(AddManagers{list_manager_addresses(config_.managers)}).ok());
   for (const char* address : {"second:1", "third:1"}) {
     start_machine(add_machine(address, std::nullopt));
   }

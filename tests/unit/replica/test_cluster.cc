@@ -221,7 +221,7 @@ Status TestCluster::resume_without(const std::vector<const TestMachine*>& machin
   return execute_request(request);
 }
 
-Status TestCluster::send_administration_request(ByteView request) {
+Status TestCluster::send_administration_request(const TestMachine& server, ByteView request) {
   std::optional<Status> result;
   MessageChannel channel(
       [&](ByteView message) {
@@ -230,9 +230,10 @@ Status TestCluster::send_administration_request(ByteView request) {
         return true;
       },
       [] {});
-  channel.connect(client_process_, get_leading_manager().address);
-  channel.send(
-      Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+  channel.connect(client_process_, server.address);
+  channel.send(Hello{.cluster_id = config_.cluster_id,
+                     .purpose = ConnectionPurpose::kAdministration,
+                     .node_id = server.node_id.value_or(0)});
   channel.send_encoded(request);
   wait_until([&] { return result.has_value(); });
   return *result;

@@ -80,7 +80,12 @@ class TestCluster : public testing::Test {
   // Returns the manager's Refusal, or ok.
   template <typename Request>
   Status execute_request(const Request& request) {
-    return send_administration_request(encode(Request::kType, request));
+    return execute_request(get_leading_manager(), request);
+  }
+  // The same for any manager or replica.
+  template <typename Request>
+  Status execute_request(const TestMachine& server, const Request& request) {
+    return send_administration_request(server, encode(Request::kType, request));
   }
 
   // Declares the disks of `machines` destroyed, as `minitx resume` does.
@@ -97,7 +102,7 @@ class TestCluster : public testing::Test {
   size_t rollback_count_ = 0;
 
  private:
-  Status send_administration_request(ByteView request);
+  Status send_administration_request(const TestMachine& server, ByteView request);
 };
 
 }  // namespace minitx

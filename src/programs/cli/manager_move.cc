@@ -1,0 +1,182 @@
+#include "cli/manager_move.h"
+
+#include <absl/functional/function_ref.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cli/cluster_options.h"
+#include "config/address.h"
+#include "config/text.h"
+#include "control/former_addresses.h"
+#include "control/manager_list.h"
+#include "control/quorum.h"
+
+namespace minitx::cli {
+namespace {
+
+bool is_listed(const std::vector<ManagerConfig>& managers, const std::string& address) {
+  return std::ranges::any_of(managers, [&](const ManagerConfig& manager) {
+    return manager.address == address || std::ranges::count(manager.former_addresses, address) != 0;
+  });
+}
+
+// Returns whether a manager answers at one of `addresses` that `config` has never listed.
+StatusOr<bool> has_unlisted_manager(const ClusterConfig& config,
+                                    const std::vector<std::string>& addresses) {
+  ClusterConfig other_config = config;
+  other_config.managers.clear();
+  for (const std::string& address : addresses) {
+    if (!is_listed(config.managers, address)) other_config.managers.push_back({address});
+  }
+  if (other_config.managers.empty()) return false;
+  MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(other_config));
+  return std::ranges::any_of(client->poll_managers().managers, [](const ManagerStatus& manager) {
+    return manager.role != ManagerRole::kDown;
+  });
+}
+
+// Fails if the replicas use managers that were added or moved after `config` was written.
+Status check_manager_list(const ClusterConfig& config, const ReplicaSurvey& survey) {
+  std::set<std::vector<std::string>> checked_lists = {list_manager_addresses(config.managers)};
+  for (const auto& [replica_address, addresses] : survey.managers_by_replica) {
+    if (!checked_lists.insert(addresses).second) continue;
+    if (addresses.size() <= config.managers.size()) {
+      MINITX_ASSIGN_OR_RETURN(const bool is_outdated, has_unlisted_manager(config, addresses));
+      if (!is_outdated) continue;
+    }
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the file's list of managers is outdated; install the current cluster.toml: "
+                      "replica_address={} managers={}",
+                      replica_address, absl::StrJoin(addresses, ","));
+  }
+  return {};
+}
+
+// Fails unless a majority of each node `approves`. No planned node has served, so none is needed.
+Status check_node_majorities(const ClusterConfig& config, const Membership& membership,
+                             std::string_view problem,
+                             absl::FunctionRef<bool(const std::string& address)> approves) {
+  for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
+    if (node_id >= membership.nodes.size() &&
+        node_id < membership.nodes.size() + membership.planned_nodes.size()) {
+      continue;
+    }
+    const std::vector<ReplicaConfig>& replicas = config.nodes[node_id].replicas;
+    const size_t answer_count = std::ranges::count_if(replicas, approves, &ReplicaConfig::address);
+    if (is_majority(answer_count, replicas.size())) continue;
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{}: node_id={} answer_count={} required_count={}; start or repair them, and "
+                      "repeat this command. If their disks are destroyed, use `minitx resume` or, "
+                      "without a leading manager, `minitx salvage`",
+                      problem, node_id, answer_count, get_majority_count(replicas.size()));
+  }
+  return {};
+}
+
+// The file may be older than earlier moves of the manager at `index`, whose addresses the replicas
+// know.
+void record_former_addresses(size_t index, const std::string& old_address,
+                             const ReplicaSurvey& survey, std::vector<ManagerConfig>& managers) {
+  const auto record_address = [&](const std::string& address) {
+    if (!is_listed(managers, address)) managers[index].former_addresses.push_back(address);
+  };
+  record_address(old_address);
+  std::ranges::for_each(get_former_managers(survey.membership), record_address);
+  if (index < survey.membership.managers.size()) record_address(survey.membership.managers[index]);
+  for (const auto& [replica_address, addresses] : survey.managers_by_replica) {
+    if (addresses.size() == managers.size()) record_address(addresses[index]);
+  }
+}
+
+Status check_former_managers(const ManagerList& list, const Membership& membership) {
+  for (const std::string& address : list.addresses) {
+    if (!is_former_manager(membership, address)) continue;
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "the file lists a replaced manager; install the current cluster.toml: address={}", address);
+  }
+  return {};
+}
+
+// A majority of the old list keeps every stored change through the move. Managers that cannot elect
+// a leader are not asked, and recover their state from the replicas afterwards.
+Status request_consensus(AdministrationClient& client, const ManagerList& list) {
+  const size_t manager_count = list.addresses.size();
+  if (manager_count == 1) return {};
+  const ClusterReport report = client.poll_managers();
+  const size_t down_count =
+      std::ranges::count(report.managers, ManagerRole::kDown, &ManagerStatus::role);
+  const bool has_pending_managers = report.status.manager_count == 1;
+  if (has_pending_managers || !is_majority(manager_count - down_count, manager_count)) return {};
+  const Status status = client.reconfigure_managers({list.addresses});
+  const bool is_leaderless =
+      status.code() == StatusCode::kUnavailable && !client.poll_managers().has_leader();
+  return is_leaderless ? Status() : status;
+}
+
+// Predicts the answer of the replicas, so that a move that they would refuse changes nothing.
+Status check_move(const ClusterConfig& config, const ManagerList& list,
+                  const ReplicaSurvey& survey) {
+  if (!config.etcd_endpoints.empty()) {
+    MINITX_RETURN_IF_ERROR(check_former_managers(list, survey.membership));
+  }
+  MINITX_RETURN_IF_ERROR(check_manager_list(config, survey));
+  return check_node_majorities(
+      config, survey.membership, "too few replicas answer to move a manager",
+      [&](const std::string& address) { return survey.managers_by_replica.contains(address); });
+}
+
+// Returns the number of replicas that have not synced `list`.
+StatusOr<size_t> request_approval(AdministrationClient& client, const ManagerList& list,
+                                  const ReplicaSurvey& survey) {
+  const ClusterConfig& config = client.get_config();
+  if (config.etcd_endpoints.empty()) MINITX_RETURN_IF_ERROR(request_consensus(client, list));
+  auto answers =
+      client.announce_managers({list.addresses, list.former_addresses, survey.membership});
+  const size_t missing_count = std::erase_if(
+      answers, [](const auto& answer) { return answer.second.role == ReplicaRole::kDown; });
+  MINITX_RETURN_IF_ERROR(check_node_majorities(
+      config, survey.membership, "too few replicas have stored the move of the manager",
+      [&](const std::string& address) { return answers.contains(address); }));
+  return missing_count;
+}
+
+}  // namespace
+
+StatusOr<bool> move_manager(MembershipEditor& editor, MovePlanner& planner, ClusterProcess manager,
+                            const std::string& data_directory) {
+  const ReplicaSurvey survey = editor.survey_replicas();
+  // Increasing ports also avoid former addresses that the releases up to 0.4.0 did not record.
+  const AddressAllocator allocate_address =
+      skip_ports(editor.create_allocator(), split_address(manager.address)->port);
+  ClusterConfig config = editor.get_config();
+  MINITX_ASSIGN_OR_RETURN(const ReplicaConfig destination,
+                          planner.plan_move(config, manager, allocate_address, data_directory));
+  config.managers[manager.index].address = destination.address;
+  config.managers[manager.index].data_directory = destination.data_directory;
+  record_former_addresses(manager.index, manager.address, survey, config.managers);
+  MINITX_RETURN_IF_ERROR(editor.validate_change(config));
+  const ManagerList list = make_manager_list(config.managers);
+  MINITX_RETURN_IF_ERROR(check_move(editor.get_config(), list, survey));
+  // The move cannot be undone, so it does not start if the file cannot be written.
+  MINITX_RETURN_IF_ERROR(editor.save_nodes(config.nodes));
+  MINITX_ASSIGN_OR_RETURN(const size_t missing_count,
+                          request_approval(editor.get_client(), list, survey));
+  MINITX_RETURN_IF_ERROR(editor.save_managers(config.managers));
+  record_move(manager, destination);
+  if (missing_count > 0) {
+    fmt::print("{} did not confirm the new address; restart any of them that is running\n",
+               format_count(missing_count, "replica"));
+  }
+  MINITX_ASSIGN_OR_RETURN(const size_t other_count, editor.start_processes({manager}));
+  fmt::print("next: copy {} to every server and client host\n",
+             escape_text(editor.get_cluster_file()));
+  if (other_count > 0) {
+    fmt::print("then: start the manager on {}\n", get_address_host(manager.address));
+  }
+  return other_count == 0;
+}
+
+}  // namespace minitx::cli

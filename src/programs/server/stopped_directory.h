@@ -1,0 +1,16 @@
+// Blocking access to the address that the data directory of a stopped replica stores.
+#pragma once
+
+#include <string>
+
+#include "replica/directory_release.h"
+
+namespace minitx {
+
+// Fails unless `directory` holds a replica of that node.
+StatusOr<MembershipRecord> read_directory_record(const std::string& directory, ClusterId cluster_id,
+                                                 NodeId node_id);
+// See release_directory.
+Status release_stopped_directory(const std::string& directory, const DirectoryRelease& release);
+
+}  // namespace minitx

@@ -1,0 +1,83 @@
+#include "control/former_addresses.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace minitx {
+namespace {
+
+using ReplacementKey = std::pair<NodeId, uint32_t>;
+
+ReplacementKey get_key(const Replacement& replacement) {
+  return {replacement.node_id, replacement.replica_index};
+}
+
+bool has_replica(const std::vector<NodeConfig>& nodes, const std::string& address) {
+  return std::ranges::any_of(nodes, [&](const NodeConfig& node) {
+    return std::ranges::count(node.replicas, address, &ReplicaConfig::address) != 0;
+  });
+}
+
+}  // namespace
+
+Replacement get_replacement(const Membership& membership, NodeId node_id, uint32_t replica_index) {
+  const ReplacementKey key(node_id, replica_index);
+  const auto found = std::ranges::lower_bound(membership.replacements, key, {}, get_key);
+  const bool has_moved = found != membership.replacements.end() && get_key(*found) == key;
+  return has_moved ? *found : Replacement{node_id, replica_index};
+}
+
+void merge_replacement(const Replacement& replacement, Membership& membership) {
+  if (replacement.former_addresses.empty()) return;
+  std::vector<Replacement>& replacements = membership.replacements;
+  auto merged = std::ranges::lower_bound(replacements, get_key(replacement), {}, get_key);
+  if (merged == replacements.end() || get_key(*merged) != get_key(replacement)) {
+    merged = replacements.insert(merged, {replacement.node_id, replacement.replica_index});
+  }
+  merged->version = std::max(merged->version, replacement.version);
+  std::vector<std::string>& addresses = merged->former_addresses;
+  std::ranges::copy(replacement.former_addresses, std::back_inserter(addresses));
+  std::ranges::sort(addresses);
+  addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
+}
+
+void move_replica(NodeId node_id, uint32_t replica_index, ReplicaConfig destination,
+                  Membership& membership) {
+  const ReplicaConfig source =
+      std::exchange(membership.nodes[node_id].replicas[replica_index], std::move(destination));
+  merge_replacement({node_id, replica_index, membership.version + 1, {source.address}}, membership);
+}
+
+std::span<const std::string> get_former_managers(const Membership& membership) {
+  const std::vector<Replacement>& replacements = membership.replacements;
+  if (replacements.empty() || replacements.back().node_id != kManagerNodeId) return {};
+  return replacements.back().former_addresses;
+}
+
+bool is_former_manager(const Membership& membership, const std::string& address) {
+  return std::ranges::count(get_former_managers(membership), address) != 0;
+}
+
+Status check_unused_address(const std::string& address, const Membership& membership) {
+  if (has_replica(membership.nodes, address) || has_replica(membership.planned_nodes, address)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the address is already in use by a replica: address={}", address);
+  }
+  if (std::ranges::count(membership.managers, address) != 0) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "a new process has the address of a manager; install a cluster.toml that "
+                      "lists the current managers: address={}",
+                      address);
+  }
+  for (const Replacement& replacement : membership.replacements) {
+    if (std::ranges::count(replacement.former_addresses, address) == 0) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "the address of a replaced process cannot be used again: address={}",
+                      address);
+  }
+  return {};
+}
+
+}  // namespace minitx

@@ -1,0 +1,30 @@
+// Membership::replacements: the addresses of replaced replicas and managers, which are never used
+// again. A process that still runs at one would count as the new member, with an old state.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "minitx/status.h"
+#include "protocol/handshake.h"
+
+namespace minitx {
+
+// The Replacement with this node id has the former addresses of all managers.
+inline constexpr NodeId kManagerNodeId = ~NodeId{0};
+
+// Returns a Replacement without addresses if the replica has never moved.
+Replacement get_replacement(const Membership& membership, NodeId node_id, uint32_t replica_index);
+// Adds the former addresses and the version of `replacement`. Does not change membership.version.
+void merge_replacement(const Replacement& replacement, Membership& membership);
+// Gives the replica a new configuration, as a change of the next membership version.
+void move_replica(NodeId node_id, uint32_t replica_index, ReplicaConfig destination,
+                  Membership& membership);
+
+std::span<const std::string> get_former_managers(const Membership& membership);
+bool is_former_manager(const Membership& membership, const std::string& address);
+
+// Fails if a present, planned or former replica or manager has `address`.
+Status check_unused_address(const std::string& address, const Membership& membership);
+
+}  // namespace minitx

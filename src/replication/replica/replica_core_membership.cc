@@ -1,0 +1,84 @@
+// The part of ReplicaCore that keeps the membership, and approves the moves of managers.
+#include <algorithm>
+
+#include "base/errors.h"
+#include "control/manager_list.h"
+#include "protocol/node_links.h"
+#include "replica/replica_core.h"
+
+namespace minitx {
+
+void ReplicaCore::store_membership(Task on_synced) {
+  if (copy_.has_foreign_files()) return;
+  membership_file_.store_membership(membership_, [this, version = membership_.version,
+                                                  on_synced = std::move(on_synced)]() mutable {
+    if (std::exchange(synced_membership_version_, version) != version) {
+      manager_.get_channel().send(MembershipSynced{version});
+    }
+    on_synced();
+  });
+}
+
+bool ReplicaCore::handle_message(const Membership& membership) {
+  if (membership.version <= membership_.version) return true;
+  if (std::ranges::any_of(membership.nodes, [](const NodeConfig& node) {
+        return node.size_bytes > kMaxNodeBytes || node.replicas.empty();
+      })) {
+    return false;
+  }
+  membership_ = membership;
+  store_membership();
+  config_.nodes = membership.nodes;
+  prepare_routes(network_, config_.nodes);
+  if (!is_member(address_)) step_down();
+  if (primary_) primary_->update_followers(*find_node());
+  if (participant_) participant_->update_membership(membership);
+  follower_.check_membership();
+  update_image_location();
+  check_missing_copy();
+  update_manager_addresses();
+  return true;
+}
+
+bool ReplicaCore::handle_message(const GetReplicaMembership&) {
+  manager_.get_channel().send(ReplicaMembership{membership_, manager_.get_addresses()});
+  return true;
+}
+
+bool ReplicaCore::is_manager_list_outdated(const std::vector<std::string>& addresses) const {
+  return is_outdated(addresses, get_manager_list(membership_));
+}
+
+// Any other list stays in use: cluster.toml is newer than the membership if the replica missed a
+// move.
+void ReplicaCore::update_manager_addresses() {
+  if (is_manager_list_outdated(manager_.get_addresses())) {
+    manager_.set_addresses(membership_.managers);
+  }
+}
+
+Status ReplicaCore::change_managers(uint64_t tool_id, const SetManagers& request) {
+  if (membership_.version == 0) handle_message(request.default_membership);
+  ManagerList current_list = get_manager_list(membership_);
+  if (current_list.addresses.empty()) current_list.addresses = manager_.get_addresses();
+  const ManagerList requested_list{request.addresses, request.former_addresses};
+  MINITX_RETURN_IF_ERROR(check_manager_moves(requested_list, current_list));
+  const ManagerList list = merge_manager_lists(current_list, requested_list);
+  manager_.set_addresses(list.addresses);
+  // No manager has led a cluster in which no replica has a membership.
+  if (Membership membership = membership_;
+      membership.version != 0 && set_manager_list(list, membership)) {
+    ++membership.version;
+    handle_message(membership);
+    // A leader with the old list steps down when it gets this membership.
+    manager_.renew_registration();
+  }
+  store_membership([this, tool_id] {
+    if (const auto tool = tools_.find(tool_id); tool != tools_.end()) {
+      tool->second.send(ReplicaStatusReply{get_status()});
+    }
+  });
+  return {};
+}
+
+}  // namespace minitx
