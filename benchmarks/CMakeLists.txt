@@ -20,7 +20,7 @@ minitx_add_benchmark(storage_benchmark storage_benchmark.cc)
 target_link_libraries(storage_benchmark PRIVATE minitx_storage)
 
 set(test_directory ${PROJECT_SOURCE_DIR}/tests)
-foreach(name simulated_contention simulated_rollback)
+foreach(name simulated_commit_cost simulated_contention simulated_rollback)
   minitx_add_benchmark(${name} ${name}.cc ${test_directory}/unit/replica/test_cluster.cc)
   target_include_directories(${name} PRIVATE ${test_directory})
   target_link_libraries(${name} PRIVATE

@@ -82,3 +82,8 @@ A restarted follower has forgotten the lease that it granted. If its log was com
 on `BeginLog`, before any message had renewed the lease, and could help elect a new primary while the old
 one still counted on it. The primary now asks for a lease before `BeginLog`. The Spin model fails without
 that step (`NO_LEASE_BEFORE_REJOIN`).
+
+## Deletion
+
+Leases were deleted after 0.4.0, because an option that can return old bytes is a bug ([W14](bugs/W14.md)). Commit 900511b has the code and its model.
+[Reads that the client confirms](client-confirmed-reads.md) save the same round trip without a clock.

@@ -10,4 +10,6 @@
 
 **Test.** `RecoveryWithoutTheWitnessTearsNoOverwrite`, an expected failure.
 
-**Outcome.** Forced recovery is [deleted](../restart-rule.md). `minitx resume` refuses a copy that any reachable witness or a watermark shows to be old. A revert whose every witness is declared destroyed is the undetectable case of [KB7](KB7.md).
+**Outcome.** Forced recovery is [deleted](../restart-rule.md). `minitx resume` refuses a copy that any reachable witness or a watermark shows to be old. That was not enough: the converted test named the witness in `resume`, its disk returned, and it tore the update as before.
+A node now undoes no commit whose lost points it has seen persisted. Other participants may have undone that commit, so it stays speculative, and the node aborts every request that depends on it until a salvage.
+Replay is unchanged, since only undo records undo. The test is `PartialWatermarkTest.ResumeWithoutTheWitnessTearsNoOverwrite`.

@@ -1,4 +1,4 @@
-# DONE2: the old disks of one node made intact nodes undo a part of a durable multi-node update (open)
+# DONE2: the old disks of one node made intact nodes undo a part of a durable multi-node update
 
 **Found by** an independent model-run check of the fix of [PAST2](PAST2.md).
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried. Logging the points of a retired commit as watermarks would make the node a witness, on a client's word.
 
 **Test.** `OldDiskOfAnotherNodeTearsNoWideUpdate`, an expected failure.
+
+**Outcome.** Fixed by [proven watermarks](../proven-watermarks.md). A decision, a vote or an outcome alone could also omit the point. `InheritedPointTest` and `SharedPointsTest` replace the test above.

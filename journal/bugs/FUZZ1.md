@@ -1,4 +1,4 @@
-# FUZZ1: a false commit decision and a crash make a node wait for an operator (open)
+# FUZZ1: a false commit decision and a crash make a node wait for an operator
 
 **Found by** the `client_message` fuzzer, with one input of a corpus from 16,594 runs.
 
@@ -13,3 +13,5 @@
 **Test.** `FalseDecisionTest.NodeServesAfterItsCrashLosesTheVote`, an expected failure.
 The fuzzer expects this failure too, only after an edited decision and a verdict of an old directory. It then forces the recovery, and makes all its checks.
 An independent model-run review found that marker too broad in one respect that remains: a planned edit of a decision counts even if it changed no byte.
+
+**Outcome.** Fixed by [proven watermarks](../proven-watermarks.md): a vote without a valid proof keeps the commit speculative. `FalseDecisionTest` passes, also with false proofs, and the fuzzer tolerates nothing.

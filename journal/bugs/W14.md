@@ -1,6 +1,6 @@
 # W14: with a read lease, a stopped clock gives stale reads
 
-**Status.** Open. No fix keeps the lease.
+**Status.** Fixed by the deletion of read leases. No fix keeps the lease.
 
 **Found by** a review of the documented limits against the promises.
 
@@ -19,3 +19,5 @@ the setting only its cost. It was withdrawn; leaving `lease_duration` unset has 
 
 **Test.** Expected to fail: `RecoveryKnownBugsTest.PrimaryWithALeaseAndAStoppedClockServesNoOldBytes`. It covers a
 stopped clock, not a slow one.
+
+**Outcome.** `lease_duration` and that test are deleted. `DataMapTest.ResumedPrimaryAnswersNothing` runs the same fault. `client_confirms_reads` saves the round trip without a clock.
