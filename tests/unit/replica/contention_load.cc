@@ -88,6 +88,10 @@ void ContentionLoad::generate_load(double rate, Duration duration) {
 
 void ContentionLoad::start_operation(Worker& worker) {
   worker.start_time = world_.get_time();
+  if (end_time_) {
+    worker.earlier_finish_count = recovery_finish_count_;
+    ++recovery_start_count_;
+  }
   worker.node_ids = list_node_ids(options_.hot_node_count);
   if (options_.chooses_pairs) {
     std::ranges::shuffle(worker.node_ids, random_);
@@ -167,11 +171,20 @@ void ContentionLoad::finish_operation(Worker& worker, bool is_committed) {
     ++(is_committed ? commit_count_ : result_.timeout_count);
     result_.max_latency = std::max(result_.max_latency, latency);
   }
-  if (end_time_ && latency > kMaxNormalLatency) {
-    result_.recovery_time = std::max(result_.recovery_time, start_time - *end_time_);
-  }
+  if (worker.earlier_finish_count) record_recovery_operation(worker, start_time);
   if (options_.rate == 0 && !end_time_) return start_operation(worker);
   idle_workers_.push_back(&worker);
+}
+
+// Once the overload's queue has drained, a random burst of arrivals can exceed kMaxNormalLatency by
+// itself. The syncs of the other operations of that burst are no effect of the overload.
+void ContentionLoad::record_recovery_operation(const Worker& worker, WorldTime start_time) {
+  const int64_t burst_count =
+      has_drained_ ? recovery_finish_count_ - *worker.earlier_finish_count : 0;
+  if (world_.get_time() - start_time > kMaxNormalLatency + burst_count * options_.sync_latency) {
+    result_.recovery_time = std::max(result_.recovery_time, start_time - *end_time_);
+  }
+  has_drained_ |= ++recovery_finish_count_ == recovery_start_count_;
 }
 
 void ContentionLoad::run_bystander() {

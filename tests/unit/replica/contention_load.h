@@ -52,7 +52,8 @@ struct ContentionResult {
   uint64_t timeout_count = 0;
   Duration max_latency{};        // Includes the operations that were unfinished at the end.
   Duration bystander_latency{};  // Its p99.
-  // From the end of the overload to the start of the last operation that took over 20 ms.
+  // From the end of the overload to the start of the last operation that took over 20 ms, apart
+  // from the syncs of a later burst.
   Duration recovery_time{};
 };
 
@@ -75,6 +76,8 @@ class ContentionLoad final : public TestCluster {
     std::vector<uint64_t> values;  // By node id.
     std::vector<NodeId> node_ids;  // Of the hot words of the current operation.
     std::optional<WorldTime> start_time;
+    // recovery_finish_count_ at start_time, if that is after the overload.
+    std::optional<int64_t> earlier_finish_count;
   };
 
   explicit ContentionLoad(const ContentionOptions& options) : options_(options) {}
@@ -87,6 +90,7 @@ class ContentionLoad final : public TestCluster {
   void update_words(Worker& worker);
   void execute_step(Worker& worker, const Minitransaction& transaction, ResultCallback callback);
   void finish_operation(Worker& worker, bool is_committed);
+  void record_recovery_operation(const Worker& worker, WorldTime start_time);
   void run_bystander();
   uint64_t count_dependency_waits();
   void check_words();
@@ -98,6 +102,10 @@ class ContentionLoad final : public TestCluster {
   std::vector<Worker*> idle_workers_;
   bool is_measuring_ = false;
   std::optional<WorldTime> end_time_;
+  // Of the operations that start after end_time_. has_drained_: the counts have once been equal.
+  int64_t recovery_start_count_ = 0;
+  int64_t recovery_finish_count_ = 0;
+  bool has_drained_ = false;
   uint64_t commit_count_ = 0;
   uint64_t attempt_count_ = 0;
   uint64_t increment_count_ = 0;  // Of the whole run.
