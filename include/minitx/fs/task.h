@@ -37,6 +37,8 @@ struct Trace {
   std::vector<NodeId> node_ids;
 };
 
+class Cancellation;
+
 namespace internal {
 
 void* allocate_frame(size_t size);
@@ -65,6 +67,7 @@ struct PromiseBase {
   Error error;
   bool is_finished = false;
   Trace* trace = nullptr;
+  Cancellation* cancellation = nullptr;
   // Both stay null if the coroutine finishes without suspending, so that a loop over such
   // coroutines does not grow the stack.
   std::coroutine_handle<> continuation;
@@ -111,6 +114,7 @@ class [[nodiscard]] Task {
     bool await_suspend(std::coroutine_handle<Promise> awaiting) {
       promise_type& promise = handle.promise();
       if (promise.trace == nullptr) promise.trace = awaiting.promise().trace;
+      if (promise.cancellation == nullptr) promise.cancellation = awaiting.promise().cancellation;
       handle.resume();
       if (!promise.is_finished) {
         promise.continuation = awaiting;
@@ -145,6 +149,13 @@ class [[nodiscard]] Task {
   // Adds this task's minitransactions to `trace`, which must outlive the task.
   Task record_trace(Trace& trace) && {
     handle_.promise().trace = &trace;
+    return std::move(*this);
+  }
+
+  // For the library's own use. `cancellation` covers the tasks that this one awaits, and must
+  // outlive it.
+  Task attach_cancellation(Cancellation& cancellation) && {
+    handle_.promise().cancellation = &cancellation;
     return std::move(*this);
   }
 

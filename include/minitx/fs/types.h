@@ -55,6 +55,8 @@ struct Attributes {
   Timestamp access_time = 0;
   Timestamp modification_time = 0;
   Timestamp change_time = 0;
+  // Each update of the inode raises it by 1 or more. It wraps around.
+  uint32_t update_count = 0;
 };
 
 struct AttributeChanges {

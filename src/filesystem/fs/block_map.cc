@@ -12,6 +12,7 @@ ByteView view_pointers(std::span<const uint64_t> pointers) {
 }  // namespace
 
 Subtree Subtree::get_child(size_t child_index) const {
+  if (is_last_tree() && child_index == kPointersPerBlock - 1) return {kFirstGapMapIndex, depth};
   return {first_index + child_index * (get_block_count() / kPointersPerBlock), depth - 1};
 }
 
@@ -32,9 +33,15 @@ Error BlockMap::reject_pointer(Field field, uint64_t pointer) {
                     pointer);
 }
 
-Address BlockMap::find_new_pointer_block(Field parent) const {
-  for (const auto& [pointer_address, block] : new_pointer_blocks_) {
-    if (pointer_address == parent.get_address()) return block;
+Task<Address> BlockMap::add_metadata_block(Field field) {
+  const Address block = co_await add_block(field, id_.get_node_id());
+  new_metadata_blocks_.emplace_back(field.get_address(), block);
+  co_return block;
+}
+
+Address BlockMap::find_new_metadata_block(Field field) const {
+  for (const auto& [pointer_address, block] : new_metadata_blocks_) {
+    if (pointer_address == field.get_address()) return block;
   }
   return 0;
 }
@@ -63,11 +70,10 @@ Task<PointerRun> BlockMap::find_run(uint64_t first_index, uint64_t max_count, Ac
     if (!is_new) {
       bytes = co_await transaction_.load(block, kBlockBytes);
     } else if (access == Access::kExtend) {
-      block = find_new_pointer_block(field);
+      block = find_new_metadata_block(field);
       if (block == 0) {
-        block = co_await add_block(field, id_.get_node_id());
+        block = co_await add_metadata_block(field);
         transaction_.create(block, get_zero_block());
-        new_pointer_blocks_.emplace_back(field.get_address(), block);
       }
       bytes = get_zero_block();
     } else {
@@ -77,7 +83,8 @@ Task<PointerRun> BlockMap::find_run(uint64_t first_index, uint64_t max_count, Ac
     }
     array = {block, 0};
     array_size = kPointersPerBlock;
-    index = (first_index - subtree.first_index) / subtree.get_child(0).get_block_count();
+    index = std::min((first_index - subtree.first_index) / subtree.get_child(0).get_block_count(),
+                     kPointersPerBlock - 1);
     subtree = subtree.get_child(index);
   }
 
@@ -96,6 +103,18 @@ Task<PointerRun> BlockMap::find_run(uint64_t first_index, uint64_t max_count, Ac
 Task<uint64_t> BlockMap::find_pointer(uint64_t index, Access access) {
   const PointerRun run = co_await find_run(index, 1, access);
   co_return run.pointers[0];
+}
+
+Task<MappedBlocks> BlockMap::map_blocks(BlockRange range, Access access) {
+  MappedBlocks blocks;
+  while (blocks.size() < range.count) {
+    const PointerRun run =
+        co_await find_run(range.first_index + blocks.size(), range.count - blocks.size(), access);
+    for (size_t index = 0; index < run.pointers.size(); ++index) {
+      blocks.push_back({run.field.get_element(index), run.pointers[index]});
+    }
+  }
+  co_return blocks;
 }
 
 Task<Address> BlockMap::add_block(Field field, NodeId node_id, uint64_t flags) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/durations.h"
 #include "fs/errors.h"
 
 namespace minitx::fs {
@@ -21,21 +22,34 @@ void record_participants(const Minitransaction& items, Trace& trace) {
   }
 }
 
+bool is_cancelled(const Cancellation* cancellation) {
+  return cancellation != nullptr && cancellation->is_cancelled();
+}
+
+void record_result(Cancellation* cancellation, const TransactionResult& result) {
+  if (cancellation == nullptr) return;
+  if (result.status.code() == StatusCode::kOutcomeUnknown)
+    return cancellation->record_unknown_outcome();
+  cancellation->record_outcome(result.committed);
+}
+
 }  // namespace
 
 bool Channel::Exchange::send_items(std::coroutine_handle<> awaiting, Trace* trace) {
   const ExecuteOptions options = {ack_, deadline_ - std::chrono::steady_clock::now()};
-  if (options.timeout <= Duration::zero()) {
+  if (options.timeout <= Duration::zero() || is_cancelled(cancellation_)) {
     result_.status = {StatusCode::kTimeout, {}};
     return false;
   }
   awaiting_ = awaiting;
   trace_ = trace;
+  if (cancellation_ != nullptr) cancellation_->record_send();
   if (trace != nullptr) record_participants(items_, *trace);
   channel_.session_->execute_async(
       items_, options, [this, is_closed = channel_.is_closed_.get()](TransactionResult&& result) {
         if (*is_closed) return;
         if (trace_ != nullptr) trace_->exchange_count += result.attempt_count;
+        record_result(cancellation_, result);
         result_ = std::move(result);
         awaiting_.resume();
       });
@@ -85,24 +99,57 @@ Task<TransactionResult> Channel::execute(const Minitransaction& items, Deadline 
   co_return result;
 }
 
+Task<TransactionResult> Channel::wait_for_outcome(TransactionId transaction_id, Deadline deadline) {
+  const Duration timeout = clamp_timeout(options_.outcome_timeout) +
+                           std::max(deadline - std::chrono::steady_clock::now(), Duration::zero());
+  auto outcome = await_callback<TransactionResult>([&](auto callback) {
+    outcome_waiters_[transaction_id] = callback;
+    session_->get_outcome_async(transaction_id, std::min(timeout, max_outcome_wait_),
+                                [this, transaction_id](TransactionResult result) {
+                                  end_outcome_wait(transaction_id, std::move(result));
+                                });
+  });
+  TransactionResult result = co_await outcome;
+  if (result.status.code() != StatusCode::kAborted &&
+      result.status.code() != StatusCode::kRollback && !result.status.ok()) {
+    co_return make_errno(EINPROGRESS, "outcome unknown: {}", result.status.message());
+  }
+  co_return result;
+}
+
+void Channel::end_outcome_wait(TransactionId transaction_id, TransactionResult result) {
+  if (auto waiter = outcome_waiters_.extract(transaction_id)) waiter.mapped()(std::move(result));
+}
+
+void Channel::limit_outcome_waits(Duration timeout) {
+  max_outcome_wait_ = timeout;
+  for (const auto& waiter : outcome_waiters_) {
+    client_.schedule_callback(
+        timeout, [this, transaction_id = waiter.first, is_closed = is_closed_] {
+          if (*is_closed) return;
+          end_outcome_wait(transaction_id,
+                           {.status = {StatusCode::kOutcomeUnknown, "the client is stopping"}});
+        });
+  }
+}
+
 Task<TransactionResult> Channel::recover_result(TransactionResult result,
                                                 const Minitransaction& items, Deadline deadline,
-                                                std::optional<Acknowledgment> ack) {
+                                                std::optional<Acknowledgment> ack,
+                                                Cancellation* cancellation) {
   std::string reason = "compare items kept failing";
+  Duration send_timeout = kCancellableSendTimeout;
   for (Duration delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
     if (result.status.code() == StatusCode::kTimeout) {
+      if (is_cancelled(cancellation)) co_return make_errno(EINTR, "the update is cancelled");
       co_return make_errno(ETIMEDOUT, "operation timed out: timeout_ms={}: {}",
                            options_.timeout / std::chrono::milliseconds(1), reason);
     }
     if (result.status.code() == StatusCode::kOutcomeUnknown) {
-      auto outcome = await_callback<TransactionResult>([&](auto callback) {
-        session_->get_outcome_async(result.transaction_id, options_.outcome_timeout, callback);
-      });
-      result = co_await outcome;
-      if (result.status.code() != StatusCode::kAborted &&
-          result.status.code() != StatusCode::kRollback && !result.status.ok()) {
-        co_return make_errno(EINPROGRESS, "outcome unknown: {}", result.status.message());
-      }
+      result = co_await wait_for_outcome(result.transaction_id, deadline);
+      record_result(cancellation, result);
+      // On a slow link, the end of `send_timeout` could otherwise revoke every attempt.
+      send_timeout = std::min(2 * send_timeout, options_.timeout);
     }
     if (result.status.ok()) co_return result;
     reason = result.status.message();
@@ -113,7 +160,7 @@ Task<TransactionResult> Channel::recover_result(TransactionResult result,
     } else {
       co_return make_errno(EIO, "minitransaction refused: {}", reason);
     }
-    Exchange exchange = send(items, deadline, ack);
+    Exchange exchange = send(items, deadline, ack, cancellation, send_timeout);
     result = co_await exchange;
   }
 }

@@ -3,12 +3,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "fs/cancellation.h"
 #include "fs/layout.h"
 #include "minitx/client.h"
 #include "minitx/fs/task.h"
@@ -20,26 +22,39 @@ using Deadline = std::chrono::steady_clock::time_point;
 // A node that answers no read within this time counts as unavailable.
 inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
 
-// Yields the Trace of the awaiting task, or null, without suspending.
-struct TraceAwaiter : std::suspend_always {
+// The client repeats a minitransaction by itself until its timeout. A cancellable one gets this
+// timeout, and Channel sends it again unless it is cancelled.
+inline constexpr Duration kCancellableSendTimeout = std::chrono::seconds(1);
+
+// Yields a pointer that the awaiting task has inherited, or null, without suspending.
+template <typename T, T* internal::PromiseBase::*kMember>
+struct InheritedPointerAwaiter : std::suspend_always {
   template <typename Promise>
   bool await_suspend(std::coroutine_handle<Promise> awaiting) {
-    trace = awaiting.promise().trace;
+    pointer = awaiting.promise().*kMember;
     return false;
   }
-  Trace* await_resume() const { return trace; }
+  T* await_resume() const { return pointer; }
 
-  Trace* trace = nullptr;
+  T* pointer = nullptr;
 };
+using TraceAwaiter = InheritedPointerAwaiter<Trace, &internal::PromiseBase::trace>;
+using CancellationAwaiter =
+    InheritedPointerAwaiter<Cancellation, &internal::PromiseBase::cancellation>;
 
 class Channel {
  public:
   // Sends one minitransaction when it is awaited, and yields its result with any status. The status
-  // is kTimeout, and nothing is sent, if the deadline has passed.
+  // is kTimeout, and nothing is sent, if the deadline has passed or `cancellation` is cancelled.
   class [[nodiscard]] Exchange : public std::suspend_always {
    public:
-    Exchange(Channel& channel, const Minitransaction& items, Deadline deadline, Acknowledgment ack)
-        : channel_(channel), items_(items), deadline_(deadline), ack_(ack) {}
+    Exchange(Channel& channel, const Minitransaction& items, Deadline deadline, Acknowledgment ack,
+             Cancellation* cancellation)
+        : channel_(channel),
+          items_(items),
+          deadline_(deadline),
+          ack_(ack),
+          cancellation_(cancellation) {}
 
     template <typename Promise>
     bool await_suspend(std::coroutine_handle<Promise> awaiting) {
@@ -55,6 +70,7 @@ class Channel {
     const Minitransaction& items_;
     Deadline deadline_;
     Acknowledgment ack_;
+    Cancellation* cancellation_;
     std::coroutine_handle<> awaiting_;
     Trace* trace_ = nullptr;
     TransactionResult result_;
@@ -71,12 +87,19 @@ class Channel {
   Task<TransactionResult> execute(const Minitransaction& items, Deadline deadline,
                                   std::optional<Acknowledgment> ack = std::nullopt);
   // The two steps of execute. The second is for a `result` of the first whose status is not ok.
-  Exchange send(const Minitransaction& items, Deadline deadline,
-                std::optional<Acknowledgment> ack) {
-    return {*this, items, deadline, ack.value_or(options_.ack)};
+  // `send_timeout` applies only with a `cancellation`.
+  Exchange send(const Minitransaction& items, Deadline deadline, std::optional<Acknowledgment> ack,
+                Cancellation* cancellation = nullptr,
+                Duration send_timeout = kCancellableSendTimeout) {
+    if (cancellation != nullptr)
+      deadline = std::min(deadline, std::chrono::steady_clock::now() + send_timeout);
+    return {*this, items, deadline, ack.value_or(options_.ack), cancellation};
   }
   Task<TransactionResult> recover_result(TransactionResult result, const Minitransaction& items,
-                                         Deadline deadline, std::optional<Acknowledgment> ack);
+                                         Deadline deadline, std::optional<Acknowledgment> ack,
+                                         Cancellation* cancellation = nullptr);
+  // See MountInterface::limit_outcome_waits.
+  void limit_outcome_waits(Duration timeout);
   Task<Bytes> read(Address address, size_t length, Deadline deadline);
   // Returns whether the node answers a read within `timeout`. Precondition: it has a group.
   Task<bool> probe_node(NodeId node_id, Duration timeout);
@@ -102,6 +125,10 @@ class Channel {
   // Awaits the callback that `start` receives.
   template <typename Value, typename Start>
   auto await_callback(Start start);
+  // Fails with EINPROGRESS if the outcome is still unknown `outcome_timeout` after `deadline`.
+  Task<TransactionResult> wait_for_outcome(TransactionId transaction_id, Deadline deadline);
+  // Does nothing if that wait has ended.
+  void end_outcome_wait(TransactionId transaction_id, TransactionResult result);
   void handle_rollback();
 
   Client& client_;
@@ -110,6 +137,8 @@ class Channel {
   std::vector<uint64_t> group_counts_;
   uint64_t rollback_count_ = 0;
   uint64_t reported_rollback_count_ = 0;
+  Duration max_outcome_wait_ = Duration::max();
+  absl::flat_hash_map<TransactionId, std::function<void(TransactionResult)>> outcome_waiters_;
   // Shared with timers, which cannot be cancelled.
   std::shared_ptr<bool> is_closed_ = std::make_shared<bool>(false);
   absl::flat_hash_map<uint64_t, std::unique_ptr<Task<>>> background_tasks_;

@@ -164,7 +164,7 @@ std::string_view get_problem_name(ProblemKind kind) {
 Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallback on_progress) {
   Volume& volume = file_system.get_volume();
   const auto resume_sweeper = volume.state.pause_sweeper();
-  const uint32_t format_version = co_await read_format_version(volume);
+  const Superblock superblock = co_await read_superblock(volume.durable_channel);
   volume.channel.refresh_membership();
   co_await volume.groups.load();
   const std::vector<Address> groups = volume.groups.list_groups();
@@ -177,7 +177,7 @@ Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallba
   };
   co_await visit_groups(groups, scan_slice);
   check_tree(scan, volume.root);
-  check_references(scan, format_version);
+  check_references(scan, superblock);
   check_bitmaps(scan, volume.geometry);
   std::stable_sort(
       scan.report.problems.begin(), scan.report.problems.end(),

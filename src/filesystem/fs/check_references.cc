@@ -1,6 +1,4 @@
 // The part of check_file_system that covers client records, holds and locks.
-#include <bit>
-
 #include "fs/check_scan.h"
 #include "fs/lock_ranges.h"
 
@@ -10,7 +8,7 @@ namespace {
 struct ReferenceCounts {
   uint64_t total_count = 0;
   uint64_t lock_count = 0;
-  uint64_t lease_count = 0;
+  uint64_t execution_count = 0;
 };
 
 void check_lock_list(Scan& scan, Address address, const InodeSummary& inode, uint64_t lock_count) {
@@ -33,37 +31,15 @@ void check_lock_list(Scan& scan, Address address, const InodeSummary& inode, uin
                       address / sizeof(Inode), locks.size(), lock_count);
 }
 
-void check_lease_list(Scan& scan, Address address, const InodeSummary& inode,
-                      uint64_t lease_count) {
-  uint64_t valid_count = 0;
-  LockIndex index = inode.first_lease;
-  for (LockIndex previous = 0; index != 0 && valid_count < lease_count; ++valid_count) {
-    const auto record = scan.state_records.find(get_lock_address(get_node_id(address), index));
-    if (record == scan.state_records.end()) break;
-    const auto lease = std::bit_cast<Lease>(record->second);
-    if (lease.kind != StateKind::kLease || lease.inode != address ||
-        lease.previous_lease != previous) {
-      break;
-    }
-    previous = std::exchange(index, lease.next_lease);
-  }
-  if (index == 0 && valid_count == lease_count) return;
-  scan.report_problem(ProblemKind::kInvalidReference,
-                      "broken lease list: inode_number={} valid_count={} expected={}",
-                      address / sizeof(Inode), valid_count, lease_count);
-}
-
 }  // namespace
 
-void check_references(Scan& scan, uint32_t format_version) {
+void check_references(Scan& scan, const Superblock& superblock) {
   CheckReport& report = scan.report;
   absl::flat_hash_map<Address, ReferenceCounts> counts;
   for (const auto& [address, record] : scan.state_records) {
     if (record.kind == StateKind::kClient && record.client.address == address) {
       ++report.client_count;
-    } else if ((record.kind != StateKind::kHold && record.kind != StateKind::kLease &&
-                !record.is_lock()) ||
-               !scan.inodes.contains(record.inode)) {
+    } else if ((!record.is_hold() && !record.is_lock()) || !scan.inodes.contains(record.inode)) {
       scan.report_problem(ProblemKind::kInvalidReference,
                           "node_id={} offset={} kind={} inode_number={}", get_node_id(address),
                           get_offset(address), static_cast<int>(record.kind),
@@ -72,18 +48,22 @@ void check_references(Scan& scan, uint32_t format_version) {
       ++(record.is_lock() ? report.lock_count : report.hold_count);
       ++counts[record.inode].total_count;
       counts[record.inode].lock_count += record.is_lock() ? 1 : 0;
-      counts[record.inode].lease_count += record.kind == StateKind::kLease ? 1 : 0;
+      counts[record.inode].execution_count += record.kind == StateKind::kExecutionHold ? 1 : 0;
     }
   }
   for (const auto& [address, inode] : scan.inodes) {
     const ReferenceCounts found = counts.contains(address) ? counts[address] : ReferenceCounts();
     check_lock_list(scan, address, inode, found.lock_count);
-    check_lease_list(scan, address, inode, found.lease_count);
+    if (inode.execution_count != found.execution_count) {
+      scan.report_problem(ProblemKind::kReferenceCountMismatch,
+                          "inode_number={} execution_count={} expected={}", address / sizeof(Inode),
+                          inode.execution_count, found.execution_count);
+    }
     if (inode.reference_count != found.total_count) {
       scan.report_problem(ProblemKind::kReferenceCountMismatch,
                           "inode_number={} reference_count={} expected={}", address / sizeof(Inode),
                           inode.reference_count, found.total_count);
-    } else if (format_version > 1 && (inode.generation & kUnlinkedFlag) != 0 &&
+    } else if (superblock.has_version_1_inodes == 0 && (inode.generation & kUnlinkedFlag) != 0 &&
                found.total_count == 0) {
       scan.report_problem(ProblemKind::kOrphan, "inode_number={} has no name and no reference",
                           address / sizeof(Inode));

@@ -10,6 +10,7 @@
 #include "fs/block_map.h"
 #include "fs/bulk_read.h"
 #include "fs/directory_format.h"
+#include "fs/gap_map.h"
 
 namespace minitx::fs {
 namespace {
@@ -29,6 +30,8 @@ struct ScannedInode {
   bool has_data_beyond_size = false;
   absl::flat_hash_set<uint64_t> directory_block_indexes;
   absl::flat_hash_map<uint64_t, OverflowBlock> overflow_blocks;  // By block index.
+  // By block index, and only if the inode has the tree that a gap map needs.
+  absl::flat_hash_map<uint64_t, Address> data_blocks;
 
   // An unlinked directory is empty, and may have lost some of its blocks.
   bool has_entries() const { return id.get_type() == S_IFDIR && !inode.is_unlinked(); }
@@ -67,6 +70,13 @@ std::vector<PendingBlock> take_pass(std::vector<PendingBlock>& blocks) {
   return pass;
 }
 
+bool has_data_in_gap(ByteView data, ByteView gap_bits) {
+  for (size_t offset = 0; offset < data.size(); ++offset) {
+    if (data[offset] != 0 && (gap_bits[offset / 8] >> offset % 8 & 1) == 0) return true;
+  }
+  return false;
+}
+
 class GroupScanner {
  public:
   GroupScanner(Volume& volume, Scan& scan) : volume_(volume), scan_(scan) {}
@@ -82,6 +92,7 @@ class GroupScanner {
     while (!directory_blocks_.empty()) co_await read_directory_blocks();
     co_await check_overflow_bitmaps();
     while (!last_file_blocks_.empty()) co_await read_last_file_blocks();
+    while (!gap_blocks_.empty()) co_await read_gap_blocks();
     for (const ScannedInode& inode : inodes_) check_counts(inode);
     co_return kDone;
   }
@@ -153,7 +164,7 @@ class GroupScanner {
                                   id.number, id.get_type());
     }
     scan_.inodes[address] = {inode.generation,      inode.link_count, inode.parent,
-                             inode.reference_count, inode.first_lock, inode.get_first_lease()};
+                             inode.reference_count, inode.first_lock, inode.get_execution_count()};
     inodes_.push_back({id, inode});
   }
 
@@ -190,11 +201,16 @@ class GroupScanner {
     if (pointer == 0) return;
     ++owner.found_block_count;
     ++scan_.report.block_count;
-    const bool is_file_data = subtree.depth == 0 && owner.id.get_type() == S_IFREG;
+    const bool is_file_leaf = subtree.depth == 0 && owner.id.get_type() == S_IFREG;
+    const bool is_file_data = is_file_leaf && subtree.first_index < kFirstGapMapIndex;
     const Address address = is_file_data ? pointer & ~kUnwrittenFlag : pointer;
     if (!mark_used(Table::kBlocks, address, 1, owner.id)) return;
+    if (is_file_data && has_data(pointer) && owner.inode.pointers.back() != 0)
+      owner.data_blocks[subtree.first_index] = address;
     if (subtree.depth > 0) {
       pointer_blocks_.push_back({&owner, address, subtree});
+    } else if (is_file_leaf && !is_file_data) {
+      gap_blocks_.push_back({&owner, address, subtree});
     } else if (is_file_data && subtree.first_index * kBlockBytes >= owner.inode.size) {
       owner.has_data_beyond_size = true;
     } else if (is_file_data && subtree.first_index == owner.inode.size / kBlockBytes) {
@@ -234,6 +250,33 @@ class GroupScanner {
       if (contents[index].find_first_not_of('\0', owner.inode.size % kBlockBytes) != Bytes::npos) {
         owner.has_data_beyond_size = true;
       }
+    }
+    co_return kDone;
+  }
+
+  Task<> read_gap_blocks() {
+    constexpr size_t kBlocksPerGapBlock = kFileBytesPerGapBlock / kBlockBytes;
+    const std::vector<PendingBlock> blocks = take_pass(gap_blocks_);
+    const std::vector<Bytes> contents = co_await read_blocks(blocks);
+    std::vector<PendingBlock> data_blocks;
+    std::vector<ByteView> gap_bits;
+    for (size_t index = 0; index < blocks.size() * kBlocksPerGapBlock; ++index) {
+      const PendingBlock& block = blocks[index / kBlocksPerGapBlock];
+      const size_t part_index = index % kBlocksPerGapBlock;
+      const uint64_t data_index =
+          (block.subtree.first_index - kFirstGapMapIndex) * kBlocksPerGapBlock + part_index;
+      const auto data_block = block.owner->data_blocks.find(data_index);
+      if (data_block == block.owner->data_blocks.end()) continue;
+      data_blocks.push_back({block.owner, data_block->second, {data_index}});
+      gap_bits.push_back(
+          ByteView(contents[index / kBlocksPerGapBlock]).substr(part_index * kBlockBytes / 8));
+    }
+    const std::vector<Bytes> data = co_await read_blocks(data_blocks);
+    for (size_t index = 0; index < data.size(); ++index) {
+      if (!has_data_in_gap(data[index], gap_bits[index])) continue;
+      scan_.report_problem(
+          ProblemKind::kInvalidInode, "inode_number={} has data in a recorded gap: block_index={}",
+          data_blocks[index].owner->id.number, data_blocks[index].subtree.first_index);
     }
     co_return kDone;
   }
@@ -351,10 +394,11 @@ class GroupScanner {
       scan_.report_problem(ProblemKind::kInvalidPointer, "directory_number={} has no first block",
                            scanned.id.number);
     }
-    if (scanned.id.get_type() == S_IFDIR && scanned.found_entry_count != scanned.inode.size) {
+    if (scanned.id.get_type() == S_IFDIR &&
+        scanned.found_entry_count != scanned.inode.directory.entry_count) {
       scan_.report_problem(ProblemKind::kEntryCountMismatch,
                            "directory_number={} size={} expected={}", scanned.id.number,
-                           scanned.inode.size, scanned.found_entry_count);
+                           scanned.inode.directory.entry_count, scanned.found_entry_count);
     }
   }
 
@@ -366,6 +410,7 @@ class GroupScanner {
   std::vector<PendingBlock> pointer_blocks_;
   std::vector<PendingBlock> directory_blocks_;
   std::vector<PendingBlock> last_file_blocks_;
+  std::vector<PendingBlock> gap_blocks_;
 };
 
 }  // namespace

@@ -18,7 +18,7 @@ struct InodeSummary {
   Address parent = 0;
   uint32_t reference_count = 0;
   LockIndex first_lock = 0;
-  LockIndex first_lease = 0;
+  uint32_t execution_count = 0;
 };
 
 struct EntrySummary {
@@ -57,6 +57,6 @@ uint64_t hash_header(Address group, ByteView header);
 // Adds the bitmaps and inodes of `groups`, and everything that those inodes point to.
 Task<> scan_groups(Volume& volume, std::span<const Address> groups, Scan& scan);
 // Compares the state records of a complete scan with its inodes.
-void check_references(Scan& scan, uint32_t format_version);
+void check_references(Scan& scan, const Superblock& superblock);
 
 }  // namespace minitx::fs

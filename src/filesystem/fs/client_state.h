@@ -8,10 +8,10 @@
 
 #include <algorithm>
 #include <memory>
-#include <tuple>
 #include <vector>
 
 #include "fs/keyed_mutex.h"
+#include "fs/operation_options.h"
 #include "fs/state_format.h"
 #include "minitx/fs/task.h"
 
@@ -41,17 +41,19 @@ struct Hold {
 };
 
 struct InodeUse {
-  bool needs_hold() const { return open_count > 0 || (pin_count > 0 && is_unlinked); }
+  bool is_open() const { return open_count > 0 || execution_count > 0; }
+  bool needs_hold() const { return is_open() || (pin_count > 0 && is_unlinked); }
+  StateKind get_hold_kind() const {
+    return execution_count > 0 ? StateKind::kExecutionHold : StateKind::kHold;
+  }
 
   InodeId inode;
   uint64_t pin_count = 0;
   uint64_t open_count = 0;
-  bool is_unlinked = false;  // By this client.
+  uint64_t execution_count = 0;  // The opens with OpenAccess::kExecute, which `open_count` omits.
+  bool is_unlinked = false;      // By this client.
   // Oldest first. update_holds keeps at most one.
   std::vector<Hold> holds;
-  // With ClientState::takes_leases: the changes that need an announcement, and how many have one.
-  uint64_t change_count = 0;
-  uint64_t announced_change_count = 0;
 };
 
 // The locks of one owner and kind on one inode.
@@ -65,8 +67,6 @@ struct OwnerLocks {
   uint32_t version = 0;
   uint32_t stored_version = 0;
 };
-// The inode's generation, the kind and the owner.
-using OwnerKey = std::tuple<uint64_t, LockKind, uint64_t>;
 
 // Coroutines without a waiter, at most one per key.
 class TaskGroup {
@@ -90,7 +90,7 @@ class TaskGroup {
 };
 
 // Keys of ClientState::tasks. The task for a client record has that client's nonce, which is
-// larger, and that for another client's lease has its token.
+// larger, and that for an inode has its generation.
 enum TaskKey : uint64_t { kSweeperTask, kRepairTask, kShutdownTask };
 inline constexpr uint64_t kMinNonce = 4;
 
@@ -112,8 +112,6 @@ struct ClientState {
   ClientId id;
   // A second record, created by a lock call while the node of the first one was unavailable.
   std::optional<ClientId> separate_lock_id;
-  // True for a mount, which acknowledges announcements and makes its own. See leases.h.
-  bool takes_leases = false;
   // The last value for ClientRecord::uses_fences, and the last one before `fences` was cleared.
   uint64_t fence_sequence = 1;
   uint64_t cleared_fence_sequence = 1;

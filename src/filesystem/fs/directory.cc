@@ -125,9 +125,9 @@ Task<Probe> probe_name(Transaction& transaction, InodeId directory, std::string_
 
   Volume& volume = transaction.get_volume();
   const uint64_t entry_limit = volume.options.split_entry_count;
-  if (inode.size >= entry_limit * inode.block_count) {
+  if (inode.directory.entry_count >= entry_limit * inode.block_count) {
     const size_t depth = co_await find_partition_depth(map, partition, BlockMap::Access::kPeek);
-    probe.is_directory_overloaded = inode.size >= entry_limit << depth;
+    probe.is_directory_overloaded = inode.directory.entry_count >= entry_limit << depth;
   }
   const uint64_t key = get_window_key(probe.hash);
   if (const Bytes* cached = volume.cache.find(key)) {

@@ -79,7 +79,7 @@ Task<std::optional<size_t>> find_overloaded_depth(Transaction& transaction, Inod
   BlockMap map(transaction, directory, inode);
   const Partition partition = co_await find_partition(map, hash);
   const size_t depth = co_await find_partition_depth(map, partition);
-  if (inode.size <= limit << depth) {
+  if (inode.directory.entry_count <= limit << depth) {
     const Bytes bytes =
         co_await volume.channel.read(partition.block, kBlockBytes, transaction.get_deadline());
     const auto block = parse_bytes<DirectoryBlock>(bytes);
@@ -88,13 +88,9 @@ Task<std::optional<size_t>> find_overloaded_depth(Transaction& transaction, Inod
     if (entry_count <= limit) co_return std::nullopt;
   }
   inode = co_await commit_and_read_inode(transaction, directory);
-  if (depth == kMaxDirectoryDepth || inode.size <= limit << depth) co_return std::nullopt;
+  if (depth == kMaxDirectoryDepth || inode.directory.entry_count <= limit << depth)
+    co_return std::nullopt;
   co_return depth;
-}
-
-Task<> discard_result(Task<bool> task) {
-  co_await task;
-  co_return kDone;
 }
 
 }  // namespace

@@ -31,9 +31,16 @@ Task<T> fail_task(Error error) {
   co_return error;
 }
 
-Task<> discard_inode_id(RemovalTask removal) {
-  co_await removal;
-  co_return kDone;
+Task<WriteResult> run_write(Volume& volume, InodeId inode, uint64_t offset, Bytes data,
+                            WriteMode mode) {
+  return run_transaction(volume, [=, data = std::move(data)](Transaction& transaction) {
+    return write_contents(transaction, {inode}, offset, data, mode);
+  });
+}
+
+Task<uint64_t> get_write_offset(Task<WriteResult> write) {
+  const WriteResult result = co_await write;
+  co_return result.offset;
 }
 
 Task<Attributes> run_creation(Volume& volume, InodeId directory, std::string name, uint32_t type,
@@ -173,24 +180,24 @@ Task<> FileSystem::link(InodeId inode, InodeId directory, std::string name) {
 }
 
 Task<> FileSystem::unlink(InodeId directory, std::string name) {
-  return discard_inode_id(
+  return discard_result(
       run_name_removal(*volume_, directory, std::move(name), /*expects_directory=*/false));
 }
 
 Task<> FileSystem::remove_directory(InodeId directory, std::string name) {
-  return discard_inode_id(
+  return discard_result(
       run_name_removal(*volume_, directory, std::move(name), /*expects_directory=*/true));
 }
 
 Task<> FileSystem::rename(InodeId old_directory, std::string old_name, InodeId new_directory,
                           std::string new_name, RenameMode mode) {
-  return discard_inode_id(run_rename(*volume_, old_directory, std::move(old_name), new_directory,
-                                     std::move(new_name), mode));
+  return discard_result(run_rename(*volume_, old_directory, std::move(old_name), new_directory,
+                                   std::move(new_name), mode));
 }
 
 Task<> FileSystem::set_attributes(InodeId inode, AttributeChanges changes) {
   return run_until_complete(*volume_, [=](Transaction& transaction) {
-    return change_attributes(transaction, inode, changes);
+    return change_attributes(transaction, {inode}, changes);
   });
 }
 
@@ -199,15 +206,11 @@ Task<> FileSystem::truncate(InodeId inode, uint64_t size) {
 }
 
 Task<> FileSystem::write(InodeId inode, uint64_t offset, Bytes data) {
-  return run_transaction(*volume_, [=, data = std::move(data)](Transaction& transaction) {
-    return write_contents(transaction, inode, offset, data);
-  });
+  return discard_result(run_write(*volume_, inode, offset, std::move(data), WriteMode::kOverwrite));
 }
 
 Task<uint64_t> FileSystem::append(InodeId inode, Bytes data) {
-  return run_transaction(*volume_, [=, data = std::move(data)](Transaction& transaction) {
-    return append_contents(transaction, inode, data);
-  });
+  return get_write_offset(run_write(*volume_, inode, 0, std::move(data), WriteMode::kAppend));
 }
 
 Task<> FileSystem::allocate_blocks(InodeId inode, uint64_t first_block, uint64_t block_count,
@@ -216,13 +219,13 @@ Task<> FileSystem::allocate_blocks(InodeId inode, uint64_t first_block, uint64_t
   const uint64_t offset = std::min(first_block, kMaxBlockCount + 1) * kBlockBytes;
   const uint64_t length = std::min(block_count, kMaxBlockCount) * kBlockBytes;
   return run_transaction(*volume_, [=](Transaction& transaction) {
-    return allocate_range(transaction, inode, offset, length, placement);
+    return allocate_range(transaction, {inode}, offset, length, placement);
   });
 }
 
 Task<> FileSystem::allocate_bytes(InodeId inode, uint64_t offset, uint64_t length) {
   return run_transaction(*volume_, [=](Transaction& transaction) {
-    return allocate_range(transaction, inode, offset, length, {});
+    return allocate_range(transaction, {inode}, offset, length, {});
   });
 }
 

@@ -1,36 +1,68 @@
 #include "fs/holds.h"
 
-#include "fs/leases.h"
+#include "fs/directory.h"
 #include "fs/liveness.h"
 #include "fs/references.h"
 #include "fs/sweeper.h"
+#include "fs/write_denial.h"
 
 namespace minitx::fs {
 namespace {
 
-constexpr uint32_t kMinDelayedAttemptIndex = 3;
-constexpr uint32_t kMaxDelayExponent = 12;
+// An open whose options the transaction that adds its hold can check.
+struct CheckedOpen {
+  OpenOptions options;
+  std::optional<Attributes> attributes;  // Set once the options are checked.
+};
 
-bool has_current_hold(const ClientState& state, const InodeUse& use) {
-  return !use.holds.empty() && use.holds.back().epoch == state.hold_epoch;
+uint64_t InodeUse::*get_open_count_member(OpenAccess access) {
+  return access == OpenAccess::kExecute ? &InodeUse::execution_count : &InodeUse::open_count;
 }
 
-Task<Hold> add_hold(Transaction& transaction, InodeId id) {
+// Returns the first hold of the current epoch and the needed kind, or the end.
+auto find_current_hold(const ClientState& state, InodeUse& use) {
+  return std::ranges::find_if(use.holds, [&](const Hold& hold) {
+    return hold.epoch == state.hold_epoch && hold.stored.reference.kind == use.get_hold_kind();
+  });
+}
+
+Task<> expect_name(Transaction& transaction, InodeId id, const EntryName& entry) {
+  const Result<Probe> probe =
+      co_await probe_name(transaction, entry.directory, entry.name).capture();
+  if (!probe.ok() && probe.error().number != ENOENT) co_return probe.error();
+  if (probe.ok() && probe->target == id) co_return kDone;
+  co_return make_errno(ESTALE, "inode_number={} no longer has name=\"{}\"", id.number, entry.name);
+}
+
+Task<> commit_open(Transaction& transaction, InodeId id, const Inode& inode, CheckedOpen& open) {
+  if (open.options.expected_name)
+    co_await expect_name(transaction, id, *open.options.expected_name);
+  if (open.options.access == OpenAccess::kWrite)
+    co_await expect_not_executed(transaction, id, inode);
+  const Inode current = co_await commit_and_read_inode(transaction, id);
+  open.attributes = make_attributes(get_inode_address(id), current);
+  co_return kDone;
+}
+
+Task<> check_nested_open(Transaction& transaction, InodeId id, CheckedOpen& open) {
   transaction.omit_fence();
-  if (const uint32_t index = transaction.get_attempt_index();
-      index >= kMinDelayedAttemptIndex && transaction.get_volume().state.takes_leases) {
-    // Of the mounts that open one file at once, only one per commit can link its lease.
-    Volume& volume = transaction.get_volume();
-    co_await volume.channel.sleep_for(
-        std::chrono::microseconds(volume.random() % (100U << std::min(index, kMaxDelayExponent))));
-    volume.cache.erase(get_inode_address(id));
-  }
+  const Inode inode = co_await load_inode(transaction, id);
+  co_return co_await commit_open(transaction, id, inode, open);
+}
+
+// `open` may be null.
+Task<Hold> add_hold(Transaction& transaction, InodeId id, StateKind kind, CheckedOpen* open) {
+  transaction.omit_fence();
   const Inode inode = co_await load_referable_inode(transaction, id);
   const ClientId client = co_await register_client(transaction.get_volume(), id.get_node_id());
-  Hold hold = co_await create_hold(transaction, get_inode_address(id), client);
-  co_await link_lease(transaction, id, inode, hold.stored);
+  Hold hold = co_await create_hold(transaction, get_inode_address(id), client, kind);
   add_to_reference_count(transaction, id, 1);
-  co_await transaction.commit();
+  if (kind == StateKind::kExecutionHold) add_execution(transaction, id, inode);
+  if (open != nullptr) {
+    co_await commit_open(transaction, id, inode, *open);
+  } else {
+    co_await transaction.commit();
+  }
   co_return hold;
 }
 
@@ -65,7 +97,60 @@ Task<> end_use(Volume& volume, InodeId inode, uint64_t InodeUse::*count, const c
     co_return make_errno(EINVAL, "inode is not {}: number={}", description, inode.number);
   }
   if (--(use->second.*count) > 0) co_return kDone;
-  co_return co_await update_holds(volume, inode.generation);
+  const Result<> updated = co_await update_holds(volume, inode.generation).capture();
+  if (updated.ok()) co_return kDone;
+  // An execution hold that could not be replaced by a plain one would keep denying writes.
+  if (count == &InodeUse::execution_count) request_repair(volume);
+  co_return updated.error();
+}
+
+// Like update_holds. If it adds a hold and `open` is not null, it also checks that open.
+Task<> update_holds_for_open(Volume& volume, uint64_t generation, CheckedOpen* open) {
+  ClientState& state = volume.state;
+  const KeyedMutex::Guard guard = co_await state.hold_mutex.acquire(generation);
+  if (!state.inode_uses.contains(generation)) co_return kDone;
+  InodeUse& use = state.inode_uses.at(generation);
+  Error error;
+  if (use.needs_hold() && find_current_hold(state, use) == use.holds.end()) {
+    const auto stage = [&](Transaction& transaction) {
+      return add_hold(transaction, use.inode, use.get_hold_kind(), open);
+    };
+    Result<Hold> hold = co_await run_transaction(volume, stage).capture();
+    error = hold.error();
+    if (hold.ok()) attach_hold(volume, use, *std::move(hold));
+  }
+  while (use.holds.size() > (use.needs_hold() ? 1 : 0)) {
+    // The current hold stays, or else the newest.
+    auto hold = use.holds.begin();
+    if (use.needs_hold() && hold == find_current_hold(state, use)) ++hold;
+    Task<> release = release_hold(volume, std::move(*hold));
+    use.holds.erase(hold);
+    const Result<> released = co_await release.capture();
+    // With a hold that it needs, the caller has no use for this error.
+    if (!released.ok() && !use.needs_hold()) error = released.error();
+  }
+  if (use.holds.empty()) state.held_generations.erase(generation);
+  if (use.pin_count == 0 && !use.is_open()) state.inode_uses.erase(generation);
+  if (error.number != 0) co_return error;
+  co_return kDone;
+}
+
+// `open` may be null.
+Task<> count_open(Volume& volume, InodeId inode, CheckedOpen* open) {
+  // Key 0 of the mutex is not an inode's.
+  if (inode.get_type() == 0) co_return make_errno(ESTALE, "invalid inode: number={}", inode.number);
+  const OpenAccess access = open != nullptr ? open->options.access : OpenAccess::kRead;
+  ++(get_inode_use(volume, inode).*get_open_count_member(access));
+  Result<> opened = co_await update_holds_for_open(volume, inode.generation, open).capture();
+  if (opened.ok() && open != nullptr && !open->attributes) {
+    const auto stage = [=](Transaction& transaction) {
+      return check_nested_open(transaction, inode, *open);
+    };
+    opened = co_await run_transaction(volume, stage).capture();
+  }
+  if (opened.ok()) co_return kDone;
+  (void)co_await end_open(volume, inode, access).capture();
+  co_return opened.error();
 }
 
 }  // namespace
@@ -79,49 +164,27 @@ InodeUse& get_inode_use(Volume& volume, InodeId inode) {
 void attach_hold(Volume& volume, InodeUse& use, Hold hold) {
   use.holds.push_back(std::move(hold));
   volume.state.held_generations.insert(use.inode.generation);
-  if (!has_current_hold(volume.state, use)) request_repair(volume);
+  if (use.holds.back().epoch != volume.state.hold_epoch) request_repair(volume);
 }
 
 Task<> update_holds(Volume& volume, uint64_t generation) {
-  ClientState& state = volume.state;
-  const KeyedMutex::Guard guard = co_await state.hold_mutex.acquire(generation);
-  if (!state.inode_uses.contains(generation)) co_return kDone;
-  InodeUse& use = state.inode_uses.at(generation);
-  Error error;
-  if (use.needs_hold() && !has_current_hold(state, use)) {
-    const auto stage = [&](Transaction& transaction) { return add_hold(transaction, use.inode); };
-    Result<Hold> hold = co_await run_transaction(volume, stage).capture();
-    error = hold.error();
-    if (hold.ok()) attach_hold(volume, use, *std::move(hold));
-  }
-  while (use.holds.size() > (use.needs_hold() ? 1 : 0)) {
-    // Within one epoch the oldest stays, since another client may be waiting for that lease.
-    const auto hold =
-        use.holds.front().epoch == use.holds.back().epoch ? use.holds.end() - 1 : use.holds.begin();
-    Task<> release = release_hold(volume, std::move(*hold));
-    use.holds.erase(hold);
-    const Result<> released = co_await release.capture();
-    // With a hold that it needs, the caller has no use for this error.
-    if (!released.ok() && !use.needs_hold()) error = released.error();
-  }
-  if (use.holds.empty()) state.held_generations.erase(generation);
-  if (use.pin_count == 0 && use.open_count == 0) state.inode_uses.erase(generation);
-  if (error.number != 0) co_return error;
-  co_return kDone;
+  return update_holds_for_open(volume, generation, nullptr);
 }
 
-Task<> begin_open(Volume& volume, InodeId inode) {
-  // Key 0 of the mutex is not an inode's.
-  if (inode.get_type() == 0) co_return make_errno(ESTALE, "invalid inode: number={}", inode.number);
-  ++get_inode_use(volume, inode).open_count;
-  const Result<> updated = co_await update_holds(volume, inode.generation).capture();
-  if (updated.ok()) co_return kDone;
-  (void)co_await end_open(volume, inode).capture();
-  co_return updated.error();
+Task<> begin_open(Volume& volume, InodeId inode) { return count_open(volume, inode, nullptr); }
+
+Task<Attributes> begin_checked_open(Volume& volume, InodeId inode, OpenOptions options) {
+  if (options.access == OpenAccess::kExecute && inode.get_type() != S_IFREG) {
+    co_return make_errno(EACCES, "cannot execute inode_number={} of type={:#o}", inode.number,
+                         inode.get_type());
+  }
+  CheckedOpen open = {std::move(options)};
+  co_await count_open(volume, inode, &open);
+  co_return *open.attributes;
 }
 
-Task<> end_open(Volume& volume, InodeId inode) {
-  return end_use(volume, inode, &InodeUse::open_count, "open");
+Task<> end_open(Volume& volume, InodeId inode, OpenAccess access) {
+  return end_use(volume, inode, get_open_count_member(access), "open");
 }
 
 Task<> end_pin(Volume& volume, InodeId inode) {

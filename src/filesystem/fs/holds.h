@@ -8,11 +8,13 @@ namespace minitx::fs {
 InodeUse& get_inode_use(Volume& volume, InodeId inode);
 // Adds a committed hold to its InodeUse.
 void attach_hold(Volume& volume, InodeUse& use, Hold hold);
-// Creates and releases holds, until the inode has one if its InodeUse needs it, and else none.
+// Creates and releases holds, until the inode has the one that its InodeUse needs, or none.
 Task<> update_holds(Volume& volume, uint64_t generation);
 
 Task<> begin_open(Volume& volume, InodeId inode);
-Task<> end_open(Volume& volume, InodeId inode);
+// See MountInterface::open_inode.
+Task<Attributes> begin_checked_open(Volume& volume, InodeId inode, OpenOptions options);
+Task<> end_open(Volume& volume, InodeId inode, OpenAccess access = OpenAccess::kRead);
 Task<> end_pin(Volume& volume, InodeId inode);
 
 // Keeps the hold that the removal of the last name of `inode` created, or frees the inode.

@@ -1,6 +1,7 @@
 #include "fs/inodes.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace minitx::fs {
 namespace {
@@ -35,6 +36,30 @@ void replace_times(Transaction& transaction, InodeId id) {
   transaction.evict_on_commit(get_inode_address(id));
 }
 
+// Adds `delta` to the update count, and `low_delta` to the 32 bits before it.
+void count_update(Transaction& transaction, InodeId id, int64_t delta, int64_t low_delta) {
+  static_assert(offsetof(Inode, update_count) == offsetof(Inode, block_count) + sizeof(uint32_t));
+  const Field field = id.get_type() == S_IFDIR ? MINITX_INODE_FIELD(id, directory)
+                                               : MINITX_INODE_FIELD(id, block_count);
+  transaction.add(field, low_delta + (delta << 32));
+  transaction.mark_as_cancellable();
+}
+
+// Makes one attempt, because a failed compare means that the times have changed.
+Task<> replace_future_times(Volume& volume, Deadline deadline, InodeId id, Inode& inode) {
+  AttemptHistory history;
+  Transaction transaction(volume, deadline, history);
+  transaction.mark_as_cancellable();
+  transaction.expect_identity(MINITX_INODE_FIELD(id, generation), view_bytes(inode.generation));
+  transaction.expect(MINITX_INODE_FIELD(id, write_time), view_bytes(inode.write_time));
+  transaction.expect(MINITX_INODE_FIELD(id, change_time), view_bytes(inode.change_time));
+  replace_times(transaction, id);
+  co_await transaction.commit();
+  inode.write_time = transaction.get_time();
+  inode.change_time = 0;
+  co_return kDone;
+}
+
 }  // namespace
 
 uint64_t make_generation(Volume& volume, uint32_t type) {
@@ -54,20 +79,26 @@ Inode make_inode(Volume& volume, uint32_t type, const CreateOptions& options, Ti
 
 Attributes make_attributes(Address address, const Inode& inode) {
   const InodeId id = make_inode_id(address, inode.generation);
+  const bool is_directory = id.get_type() == S_IFDIR;
+  const uint32_t count = is_directory ? inode.directory.update_count : inode.update_count;
+  const Timestamp write_offset = count % kAttributeUpdateUnit;
+  const Timestamp change_offset =
+      write_offset + count / kAttributeUpdateUnit % kAttributeUpdateUnit;
   return {.inode = id,
           .mode = id.get_type() | inode.permissions,
           .user_id = inode.user_id,
           .group_id = inode.group_id,
-          .device = id.get_type() == S_IFDIR || id.get_type() == S_IFREG ? 0 : inode.device,
+          .device = is_directory || id.get_type() == S_IFREG ? 0 : inode.device,
           .link_count = inode.link_count,
-          .size = inode.size,
+          .size = is_directory ? inode.directory.entry_count : inode.size,
           .block_count = inode.block_count,
-          .parent_number = id.get_type() == S_IFDIR ? inode.parent / sizeof(Inode) : 0,
+          .parent_number = is_directory ? inode.parent / sizeof(Inode) : 0,
           .data_version = id.get_type() == S_IFREG ? inode.data_version : 0,
           .access_time = inode.access_time,
-          .modification_time =
-              inode.write_time != 0 ? inode.write_time : inode.explicit_modification_time,
-          .change_time = get_change_time(inode)};
+          .modification_time = inode.write_time != 0 ? inode.write_time + write_offset
+                                                     : inode.explicit_modification_time,
+          .change_time = get_change_time(inode) + change_offset,
+          .update_count = count};
 }
 
 Task<Inode> load_inode(Transaction& transaction, InodeId id) {
@@ -112,54 +143,73 @@ Task<bool> expect_live_inode(Transaction& transaction, InodeId id) {
   co_return !inode.is_unlinked();
 }
 
-Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id) {
+void expect_size(Transaction& transaction, InodeId id, const Inode& inode, uint64_t mask) {
+  if (mask == 0) return;
+  transaction.expect(MINITX_INODE_FIELD(id, size), view_bytes(inode.size),
+                     mask == UINT64_MAX ? ByteView() : view_bytes(mask));
+}
+
+void expect_min_size(Transaction& transaction, InodeId id, const Inode& inode, uint64_t min_size) {
+  // The highest set bits that add up to `min_size` prove it, and most growth leaves them set.
+  uint64_t mask = 0;
+  while (mask < min_size) mask |= std::bit_floor(inode.size & ~mask);
+  expect_size(transaction, id, inode, mask);
+}
+
+Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id,
+                                  std::vector<Bytes>* other_reads) {
   if (!is_valid_id(transaction, id)) co_return make_stale_error(id);
-  const size_t read_index = transaction.read(get_inode_address(id), sizeof(Inode));
+  const Address address = get_inode_address(id);
+  transaction.read(address, sizeof(Inode));
   TransactionResult result = co_await transaction.commit();
-  const auto inode = parse_bytes<Inode>(result.reads[read_index]);
+  Bytes bytes = std::move(result.reads.back());
+  result.reads.pop_back();
+  transaction.apply_modifications(address, result, bytes);
+  const auto inode = parse_bytes<Inode>(bytes);
   if (!inode.matches(id)) co_return make_stale_error(id);
-  transaction.get_volume().cache.insert(get_inode_address(id), std::move(result.reads[read_index]));
+  transaction.get_volume().cache.insert(address, std::move(bytes));
+  if (other_reads != nullptr) *other_reads = std::move(result.reads);
   co_return inode;
 }
 
-Task<> replace_future_times(Transaction& transaction, InodeId id) {
-  transaction.get_volume().cache.erase(get_inode_address(id));
-  const Inode inode = co_await load_inode(transaction, id);
-  if (inode.write_time == 0 || get_change_time(inode) <= transaction.get_time()) co_return kDone;
-  transaction.expect(MINITX_INODE_FIELD(id, write_time), view_bytes(inode.write_time));
-  transaction.expect(MINITX_INODE_FIELD(id, change_time), view_bytes(inode.change_time));
-  replace_times(transaction, id);
-  co_await transaction.commit();
+Task<> commit_with_attributes(Transaction& transaction, InodeId id, Attributes* attributes,
+                              std::vector<Bytes>* other_reads) {
+  if (attributes == nullptr) {
+    TransactionResult result = co_await transaction.commit();
+    if (other_reads != nullptr) *other_reads = std::move(result.reads);
+    co_return kDone;
+  }
+  const Inode inode = co_await commit_and_read_inode(transaction, id, other_reads);
+  *attributes = make_attributes(get_inode_address(id), inode);
   co_return kDone;
 }
 
-Task<> raise_future_change_time(Transaction& transaction, InodeId id) {
-  transaction.get_volume().cache.erase(get_inode_address(id));
-  co_await load_inode(transaction, id);
-  update_change_time(transaction, id);
-  co_await transaction.commit();
-  co_return kDone;
+void count_write(Transaction& transaction, InodeId id, int64_t count_change) {
+  count_update(transaction, id, 1, count_change);
 }
 
-Task<> renew_write_time(Transaction& transaction, InodeId id) {
-  transaction.get_volume().cache.erase(get_inode_address(id));
-  const Inode inode = co_await load_inode(transaction, id);
-  if (inode.write_time == 0) co_return kDone;
-  transaction.expect(MINITX_INODE_FIELD(id, write_time), view_bytes(inode.write_time));
-  update_write_time(transaction, id);
-  co_await transaction.commit();
-  co_return kDone;
-}
-
-void update_write_time(Transaction& transaction, InodeId id) {
-  if (find_future_time(transaction, id) != 0) return replace_times(transaction, id);
+void raise_write_time(Transaction& transaction, InodeId id) {
   transaction.maximize(MINITX_INODE_FIELD(id, write_time).get_address(), transaction.get_time());
 }
 
+void update_write_time(Transaction& transaction, InodeId id) {
+  (find_future_time(transaction, id) != 0 ? replace_times : raise_write_time)(transaction, id);
+}
+
 void update_change_time(Transaction& transaction, InodeId id) {
-  transaction.maximize(
-      MINITX_INODE_FIELD(id, change_time).get_address(),
-      std::max<uint64_t>(transaction.get_time(), find_future_time(transaction, id) + uint64_t{1}));
+  transaction.maximize(MINITX_INODE_FIELD(id, change_time).get_address(),
+                       std::max(transaction.get_time(), find_future_time(transaction, id)));
+  count_update(transaction, id, kAttributeUpdateUnit, 0);
+}
+
+Task<Inode> commit_and_correct_times(Transaction& transaction, InodeId id) {
+  Inode inode = co_await commit_and_read_inode(transaction, id);
+  if (get_change_time(inode) > get_current_time()) {
+    (void)co_await replace_future_times(transaction.get_volume(), transaction.get_deadline(), id,
+                                        inode)
+        .capture();
+  }
+  co_return inode;
 }
 
 }  // namespace minitx::fs

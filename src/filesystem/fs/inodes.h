@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <vector>
 
 #include "fs/transaction.h"
 
@@ -26,19 +27,32 @@ Task<Inode> load_regular_file(Transaction& transaction, InodeId id);
 // linked.
 Task<bool> expect_live_inode(Transaction& transaction, InodeId id);
 
-// Adds a read of the inode, commits, and caches and returns the current inode.
-Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id);
+// These two expect the bits of `mask` in the size, or a size of at least `min_size`. `inode` comes
+// from load_inode. Precondition: min_size <= inode.size.
+void expect_size(Transaction& transaction, InodeId id, const Inode& inode,
+                 uint64_t mask = UINT64_MAX);
+void expect_min_size(Transaction& transaction, InodeId id, const Inode& inode, uint64_t min_size);
 
-// Sets the modification and change times to the current time if one is in the future, and commits.
-// Leaves an explicit modification time alone.
-Task<> replace_future_times(Transaction& transaction, InodeId id);
-// Reads the inode, calls update_change_time, and commits.
-Task<> raise_future_change_time(Transaction& transaction, InodeId id);
-// Calls update_write_time and commits. Leaves an explicit modification time alone.
-Task<> renew_write_time(Transaction& transaction, InodeId id);
-// Raise both times, or only the change time, to the transaction's time with an item that commutes.
-// They also change a time in the future, but only if the cached inode has it.
+// Adds a read of the inode, commits, and caches and returns the inode as the commit has left it.
+// Stores the bytes of the transaction's other reads in `other_reads`, unless that is null.
+Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id,
+                                  std::vector<Bytes>* other_reads = nullptr);
+// Like commit_and_read_inode, but reads the inode only if `attributes` is not null.
+Task<> commit_with_attributes(Transaction& transaction, InodeId id, Attributes* attributes,
+                              std::vector<Bytes>* other_reads = nullptr);
+
+// Each change of contents or entries calls count_write, and one of the next two functions.
+// `count_change` is added to the entry count of a directory, or to the block count of a file.
+void count_write(Transaction& transaction, InodeId id, int64_t count_change);
+// Raises both times to the transaction's time, with an item that commutes.
+void raise_write_time(Transaction& transaction, InodeId id);
+// Like raise_write_time, but replaces the times if the cached inode has one in the future.
 void update_write_time(Transaction& transaction, InodeId id);
+// Each other update of an inode calls this, whose items commute.
 void update_change_time(Transaction& transaction, InodeId id);
+
+// Like commit_and_read_inode. If a time is then ahead of this client's clock, a second
+// minitransaction replaces both times, because many programs compare only whole seconds.
+Task<Inode> commit_and_correct_times(Transaction& transaction, InodeId id);
 
 }  // namespace minitx::fs

@@ -52,11 +52,11 @@ constexpr Address get_group_address(NodeId node_id, uint64_t group_index) {
   return make_address(node_id, (group_index + 1) * kGroupBytes);
 }
 
-// Version 2 is a subset of version 3, which adds overflow blocks, leases and
-// ClientRecord::fenced_nodes.
-// Version 1 is version 2 with zeros in the newer fields, except that it can have inodes without a
-// name and without a reference. The sweeper frees those, and then changes the version.
-inline constexpr uint32_t kFormatVersion = 3;
+// An earlier version is this one with zeros in the newer fields, except where their comments say
+// otherwise. A client raises the version when it opens the file system.
+inline constexpr uint32_t kFormatVersion = 4;
+// The bits of Superblock::required_features that this library implements.
+inline constexpr uint64_t kSupportedFeatures = 0;
 inline constexpr std::array<char, 8> kMagic = {'m', 'i', 'n', 'i', 't', 'x', 'f', 's'};
 inline constexpr Address kSuperblockAddress = get_group_address(0, 0);
 
@@ -66,6 +66,12 @@ struct Superblock {
   uint32_t inodes_per_group = 0;
   // The root is the first inode of node 0.
   uint64_t root_generation = 0;
+  // One bit for each addition to version 4 that is in use. A client that lacks one of them refuses
+  // to open the file system.
+  uint64_t required_features = 0;
+  // Version 1 could leave inodes without a name and without a reference. This is 1 until the
+  // sweeper has freed those.
+  uint64_t has_version_1_inodes = 0;
 };
 
 // A block pointer is 0 for a hole, or an Address. kUnwrittenFlag marks a block that reads as zeros.
@@ -80,11 +86,26 @@ inline constexpr uint64_t kUnlinkedFlag = uint64_t{1} << 63;
 // The position of a state record on its node. 0 means none.
 using LockIndex = uint32_t;
 
-// See leases.h.
-struct LeaseList {
-  LockIndex first_lease;        // Valid if Inode::has_leases is 1.
-  uint32_t announcement_count;  // Starts with any value, and wraps around.
+// Each update of an inode raises its update count, so that its reported times change even if the
+// stored ones do not. A change of contents or entries adds 1, and any other change adds this unit.
+// Reported times include the count's digits in this base as nanoseconds. That is less than a round
+// trip, so the modification times of consecutive updates of different files stay in order.
+//
+// The count is the high half of a 64-bit integer to which most updates add in any case.
+inline constexpr uint32_t kAttributeUpdateUnit = 1 << 14;
+
+struct DirectorySize {
+  uint32_t entry_count;
+  uint32_t update_count;
 };
+
+// Valid only if Inode::extension_state is kValidExtension, which is final. Version 3 stored a list
+// of leases in these bytes, with the states 0 and 1.
+struct InodeExtension {
+  uint32_t execution_count;  // See write_denial.h.
+  uint32_t reserved;
+};
+inline constexpr uint8_t kValidExtension = 2;
 
 struct Inode {
   // The type in the low 4 bits, then random bits, then kUnlinkedFlag. 0 if the inode is free.
@@ -92,11 +113,16 @@ struct Inode {
   uint32_t link_count = 0;
   // The holds and locks on this inode.
   uint32_t reference_count = 0;
-  uint64_t block_count = 0;
+  uint32_t block_count = 0;
+  // A directory has its count in `directory`, and these bytes are reserved.
+  uint32_t update_count = 0;
   // The direct pointers, then the roots of depth 1, 2 and 3. A symbolic link without blocks keeps
   // its target here.
   std::array<uint64_t, kDirectPointerCount + kMaxPointerDepth> pointers = {};
-  uint64_t size = 0;
+  union {
+    uint64_t size = 0;
+    DirectorySize directory;
+  };
   union {
     Address parent = 0;     // Of a directory.
     uint64_t data_version;  // Of a regular file.
@@ -109,20 +135,21 @@ struct Inode {
   Timestamp access_time = 0;
   union {
     uint64_t device = 0;
-    uint64_t name_version;  // Of a directory. Each rename stores a random value; see lookup.h.
-    LeaseList leases;       // Of a regular file.
+    uint64_t name_version;     // Of a directory. Each rename stores a random value; see lookup.h.
+    InodeExtension extension;  // Of a regular file.
   };
   uint16_t permissions = 0;
   // A hint: an owner has waited long for a lock since the last unlock.
   uint8_t has_lock_waiter = 0;
-  uint8_t has_leases = 0;
+  uint8_t extension_state = 0;
   uint32_t user_id = 0;
   uint32_t group_id = 0;
   LockIndex first_lock = 0;
 
   bool matches(InodeId id) const { return (generation & ~kUnlinkedFlag) == id.generation; }
   bool is_unlinked() const { return (generation & kUnlinkedFlag) != 0; }
-  LockIndex get_first_lease() const { return has_leases != 0 ? leases.first_lease : 0; }
+  bool has_extension() const { return extension_state == kValidExtension; }
+  uint32_t get_execution_count() const { return has_extension() ? extension.execution_count : 0; }
 };
 static_assert(sizeof(Inode) == 256);
 

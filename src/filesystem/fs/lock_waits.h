@@ -9,20 +9,13 @@
 // records of the cycle, and reports a deadlock only after each owner has stored its record again.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <vector>
 
 #include "fs/volume.h"
 
 namespace minitx::fs {
 
-// The tokens of the waits whose owners were asked to store them again.
-using ProbedTokens = absl::flat_hash_set<uint64_t>;
-
-// Records that the process with the locks of `held_owners` waits for `lock`, or for nothing if that
-// has no conflict or would close a cycle. Returns false if that cycle is a deadlock. Call it
-// periodically during the wait, with the same `probed_tokens`.
+// See MountInterface::store_lock_wait.
 Task<bool> store_lock_wait(Volume& volume, std::vector<OwnerKey> held_owners, InodeId inode,
                            FileLock lock, ProbedTokens& probed_tokens);
 

@@ -78,7 +78,8 @@ std::vector<Reference> replace_ranges(std::vector<StoredReference>& locks, const
 
 // Stores `ranges`, which result from `request`, as the locks of `holder`.
 Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& holder,
-                    const FileLock& request, const std::vector<FileLock>& ranges) {
+                    const FileLock& request, const std::vector<FileLock>& ranges,
+                    Attributes* attributes = nullptr) {
   const uint64_t token = holder.token.get_value();
   Volume& volume = transaction.get_volume();
   transaction.require_durable_result();
@@ -104,9 +105,12 @@ Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& hold
     const Address flag = MINITX_INODE_FIELD(id, has_lock_waiter).get_address();
     transaction.read(flag, sizeof(inode.has_lock_waiter));
     transaction.write_uncached(flag, view_bytes(uint8_t{0}));
+  } else {
+    transaction.mark_as_cancellable();
   }
-  const TransactionResult result = co_await transaction.commit();
-  if (is_unlock && parse_bytes<uint8_t>(result.reads[0]) != 0) {
+  std::vector<Bytes> reads;
+  co_await commit_with_attributes(transaction, id, attributes, &reads);
+  if (is_unlock && parse_bytes<uint8_t>(reads[0]) != 0) {
     volume.state.contended_generation = id.generation;
   }
   if (volume.state.get_lock_id() != client) {
@@ -162,7 +166,7 @@ Task<> repeat_unlock(Volume& volume, InodeId inode, uint64_t token) {
 }
 
 // Precondition: the caller holds the inode's key of ClientState::lock_mutex.
-Task<> apply_request(Volume& volume, InodeId inode, FileLock lock) {
+Task<> apply_request(Volume& volume, InodeId inode, FileLock lock, Attributes* attributes) {
   if (auto error = check_lock(lock)) co_return *error;
   ClientState& state = volume.state;
   const OwnerKey key = get_owner_key(inode, lock);
@@ -174,7 +178,7 @@ Task<> apply_request(Volume& volume, InodeId inode, FileLock lock) {
   OwnerLocks& owner = state.locks.at(key);
   const std::vector<FileLock> ranges = apply_lock(owner.ranges, lock);
   const auto stage = [&](Transaction& transaction) {
-    return store_ranges(transaction, inode, owner, lock, ranges);
+    return store_ranges(transaction, inode, owner, lock, ranges, attributes);
   };
   Result<> stored = kDone;
   if (state.lost_owners.empty()) {
@@ -205,15 +209,15 @@ Task<> apply_request(Volume& volume, InodeId inode, FileLock lock) {
   co_return kDone;
 }
 
-Task<> poll_once(Volume& volume, InodeId inode, FileLock lock) {
+Task<> poll_once(Volume& volume, InodeId inode, FileLock lock, Attributes* attributes) {
   // One guard covers both steps, so the unlock cannot undo a grant to another waiter of the owner.
   const KeyedMutex::Guard guard = co_await volume.state.lock_mutex.acquire(inode.generation);
-  const Result<> locked = co_await apply_request(volume, inode, lock).capture();
+  const Result<> locked = co_await apply_request(volume, inode, lock, attributes).capture();
   if (locked.ok()) co_return kDone;
   // Otherwise two owners that both convert a shared lock would wait for each other.
   if (locked.error().number == EAGAIN && lock.kind == LockKind::kWholeFile) {
     lock.mode = LockMode::kUnlocked;
-    const Result<> unlocked = co_await apply_request(volume, inode, lock).capture();
+    const Result<> unlocked = co_await apply_request(volume, inode, lock, nullptr).capture();
     if (!unlocked.ok()) co_return unlocked.error();
   }
   co_return locked.error();
@@ -221,9 +225,9 @@ Task<> poll_once(Volume& volume, InodeId inode, FileLock lock) {
 
 }  // namespace
 
-Task<> change_lock(Volume& volume, InodeId inode, FileLock lock) {
+Task<> change_lock(Volume& volume, InodeId inode, FileLock lock, Attributes* attributes) {
   const KeyedMutex::Guard guard = co_await volume.state.lock_mutex.acquire(inode.generation);
-  const Result<> changed = co_await apply_request(volume, inode, lock).capture();
+  const Result<> changed = co_await apply_request(volume, inode, lock, attributes).capture();
   if (!changed.ok()) co_return changed.error();
   co_return kDone;
 }
@@ -244,7 +248,7 @@ Task<> restore_locks(Volume& volume, OwnerKey key) {
 }
 
 Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
-                     std::function<bool()> is_cancelled) {
+                     std::function<bool()> is_cancelled, Attributes* attributes) {
   ClientState& state = volume.state;
   const OwnerKey key = get_owner_key(inode, lock);
   if (lock.mode != LockMode::kUnlocked && !state.locks.contains(key) &&
@@ -257,7 +261,7 @@ Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
   };
   Duration delay = kMinPollDelay;
   for (uint32_t poll_count = 1;; ++poll_count) {
-    const Result<> locked = co_await poll_once(volume, inode, lock).capture();
+    const Result<> locked = co_await poll_once(volume, inode, lock, attributes).capture();
     if (locked.ok()) co_return kDone;
     if (locked.error().number != EAGAIN) co_return locked.error();
     if (poll_count >= kPollCountBeforeWaiterFlag) co_await run_transaction(volume, flag_stage);

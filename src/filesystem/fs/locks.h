@@ -8,9 +8,10 @@
 
 namespace minitx::fs {
 
-Task<> change_lock(Volume& volume, InodeId inode, FileLock lock);
+// A grant by these two stores the inode's attributes in `attributes`, unless that is null.
+Task<> change_lock(Volume& volume, InodeId inode, FileLock lock, Attributes* attributes = nullptr);
 Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
-                     std::function<bool()> is_cancelled);
+                     std::function<bool()> is_cancelled, Attributes* attributes = nullptr);
 Task<std::optional<FileLock>> find_lock_conflict(Volume& volume, InodeId inode, FileLock lock);
 
 // Stores the ranges of an owner again, after a change whose outcome is unknown.

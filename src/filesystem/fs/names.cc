@@ -4,7 +4,6 @@
 
 #include "fs/directory.h"
 #include "fs/holds.h"
-#include "fs/leases.h"
 #include "fs/liveness.h"
 #include "fs/placement.h"
 #include "fs/references.h"
@@ -15,7 +14,7 @@ namespace {
 // Uses only commuting items, so that updates of one directory do not conflict.
 void update_directory(Transaction& transaction, InodeId directory, int64_t entry_count_change,
                       int64_t subdirectory_count_change) {
-  transaction.add(MINITX_INODE_FIELD(directory, size), entry_count_change);
+  count_write(transaction, directory, entry_count_change);
   transaction.add(MINITX_INODE_FIELD(directory, link_count), subdirectory_count_change);
   update_write_time(transaction, directory);
 }
@@ -46,7 +45,6 @@ Task<UnlinkedInode> drop_last_link(Transaction& transaction, InodeId id, const I
   ClientId client;
   if (is_used_here) client = co_await register_client(volume, id.get_node_id());
   Hold hold = co_await create_hold(transaction, get_inode_address(id), client);
-  co_await link_lease(transaction, id, inode, hold.stored);
   transaction.write(MINITX_INODE_FIELD(id, link_count), view_bytes(uint32_t{0}));
   add_to_reference_count(transaction, id, 1);
   update_change_time(transaction, id);
@@ -57,10 +55,11 @@ Task<UnlinkedInode> drop_last_link(Transaction& transaction, InodeId id, const I
 Task<UnlinkedInode> drop_link(Transaction& transaction, InodeId id) {
   const Inode inode = co_await load_inode(transaction, id);
   if (is_directory(id)) {
-    transaction.expect(MINITX_INODE_FIELD(id, size), view_bytes(inode.size));
-    if (inode.size != 0) {
+    const uint32_t entry_count = inode.directory.entry_count;
+    transaction.expect(MINITX_INODE_FIELD(id, directory.entry_count), view_bytes(entry_count));
+    if (entry_count != 0) {
       co_return make_errno(ENOTEMPTY, "directory is not empty: number={} entry_count={}", id.number,
-                           inode.size);
+                           entry_count);
     }
   } else {
     transaction.expect(MINITX_INODE_FIELD(id, link_count), view_bytes(inode.link_count));
@@ -105,7 +104,7 @@ Task<> check_removal(Transaction& transaction, const Probe& probe, const Removal
     const Result<Inode> expected =
         co_await load_inode(transaction, *check.expected_inode).capture();
     if (!expected.ok() && expected.error().number != ESTALE) co_return expected.error();
-    if (expected.ok() && !expected->is_unlinked()) {
+    if (check.requires_expected_inode || (expected.ok() && !expected->is_unlinked())) {
       co_return make_errno(EAGAIN, "inode_number={} no longer has name=\"{}\"",
                            check.expected_inode->number, probe.name);
     }
@@ -153,7 +152,6 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
     const ClientId client = co_await register_client(volume, get_node_id(address));
     hold = co_await create_hold(transaction, address, client);
     inode.reference_count = 1;
-    make_lease(transaction, inode, hold->stored);
   }
   transaction.create(address, view_bytes(inode));
   co_await insert_entry(transaction, probe, make_inode_id(address, inode.generation));
@@ -167,7 +165,7 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
   co_return make_attributes(address, inode);
 }
 
-Task<> link_inode(Transaction& transaction, InodeId inode, Name name) {
+Task<> link_inode(Transaction& transaction, InodeId inode, Name name, Attributes* attributes) {
   const Probe probe = co_await probe_absent_name(transaction, name.directory, name.name);
   if (is_directory(inode))
     co_return make_errno(EPERM, "cannot link a directory: number={}", inode.number);
@@ -177,8 +175,7 @@ Task<> link_inode(Transaction& transaction, InodeId inode, Name name) {
   update_directory(transaction, name.directory, 1, 0);
   transaction.add(MINITX_INODE_FIELD(inode, link_count), 1);
   update_change_time(transaction, inode);
-  co_await transaction.commit();
-  co_return kDone;
+  co_return co_await commit_with_attributes(transaction, inode, attributes);
 }
 
 namespace {

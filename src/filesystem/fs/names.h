@@ -1,7 +1,6 @@
 // One attempt of each update of names. FileSystem documents them.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -25,18 +24,9 @@ using UnlinkedInode = std::optional<HeldInode>;
 // `link_target` is empty unless `type` is S_IFLNK.
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
                               const CreateOptions& options, std::string_view link_target);
-Task<> link_inode(Transaction& transaction, InodeId inode, Name name);
-
-// Conditions on the inode that loses a name.
-struct RemovalCheck {
-  // If set, it must accept the inode's user_id, or the update fails with EPERM.
-  std::function<bool(uint32_t user_id)> is_owner_allowed;
-  // If set, it must have this name or none, or the update fails with EAGAIN.
-  std::optional<InodeId> expected_inode;
-};
-
-// Yields the id of the HeldInode, if any.
-using RemovalTask = Task<std::optional<InodeId>>;
+// Stores the new attributes of `inode` in `attributes`, unless that is null.
+Task<> link_inode(Transaction& transaction, InodeId inode, Name name,
+                  Attributes* attributes = nullptr);
 
 // These two run all attempts, and free an inode that loses its last name unless it is in use.
 RemovalTask run_name_removal(Volume& volume, InodeId directory, std::string name,

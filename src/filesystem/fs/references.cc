@@ -2,10 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <limits>
-
-#include "fs/block_map.h"
-#include "fs/leases.h"
+#include "fs/gap_map.h"
+#include "fs/write_denial.h"
 
 namespace minitx::fs {
 namespace {
@@ -33,7 +31,10 @@ Task<bool> remove_hold(Transaction& transaction, const StoredReference& hold, In
     if (!is_freed) co_return false;
   } else {
     add_to_reference_count(transaction, id, -1);
-    co_await unlink_lease(transaction, id, hold.reference);
+    if (hold.reference.kind == StateKind::kExecutionHold) remove_execution(transaction, id);
+    // A gap map that the cached inode lacks stays until a later close.
+    if (id.get_type() == S_IFREG && inode.pointers.back() != 0)
+      transaction.start_on_commit(hold.address, free_unused_gap_map(transaction.get_volume(), id));
   }
   free_state_record(transaction, hold.address);
   co_return true;
@@ -141,14 +142,14 @@ Task<Inode> load_referable_inode(Transaction& transaction, InodeId id) {
   co_return inode;
 }
 
-Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client) {
+Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client, StateKind kind) {
   Volume& volume = transaction.get_volume();
   // This precedes the wait, during which `client` can expire.
   const uint64_t epoch = volume.state.hold_epoch;
   const Address address = co_await claim_state_record(transaction, get_node_id(inode));
   Token token = make_token(volume);
   const Reference reference = {
-      .client = client, .kind = StateKind::kHold, .token = token.get_value(), .inode = inode};
+      .client = client, .kind = kind, .token = token.get_value(), .inode = inode};
   transaction.create(address, view_bytes(reference));
   co_return Hold{{address, reference}, std::move(token), epoch};
 }
@@ -218,7 +219,7 @@ Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode) 
   transaction.expect(MINITX_INODE_FIELD(id, block_count), view_bytes(inode.block_count));
   if (inode.block_count > 0) {
     BlockMap map(transaction, id, inode);
-    const auto stop_index = co_await map.free_range(0, std::numeric_limits<uint64_t>::max());
+    const auto stop_index = co_await map.free_range(0, kEndBlockIndex);
     if (stop_index) {
       map.write_block_count();
       // The old id must not show the freed blocks as holes.

@@ -21,7 +21,8 @@ Task<Inode> load_referenced_inode(Transaction& transaction, const StoredReferenc
 // Like load_inode, and expects that the inode can take another reference.
 Task<Inode> load_referable_inode(Transaction& transaction, InodeId id);
 // Stores a hold on the inode at `inode`. The caller counts it in Inode::reference_count.
-Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client);
+Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client,
+                       StateKind kind = StateKind::kHold);
 void add_to_reference_count(Transaction& transaction, InodeId id, int64_t delta);
 
 // Returns and expects the list of locks. `inode` comes from load_inode.

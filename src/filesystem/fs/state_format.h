@@ -31,8 +31,9 @@ enum class StateKind : uint16_t {
   kHold,
   kRangeLock,
   kWholeFileLock,
-  kLease,
-  kLockWait
+  kVersion3Lease,  // A kHold whose other fields have no meaning. Nothing creates one.
+  kLockWait,
+  kExecutionHold  // See write_denial.h.
 };
 
 // A superset of some node ids, modulo kBitCount.
@@ -65,7 +66,7 @@ struct ClientRecord {
   FencedNodes fenced_nodes;
 };
 
-// A hold, which only keeps its inode from being freed, or one locked range. For kLockWait, which
+// A hold, which keeps its inode from being freed, or one locked range. For kLockWait, which
 // counts as a lock without a range, see lock_waits.h.
 struct Reference {
   // A hold without a client marks an inode whose removal any client may finish.
@@ -82,6 +83,10 @@ struct Reference {
   LockIndex next_lock = 0;
   uint32_t lock_version = 0;  // See OwnerLocks::version.
 
+  bool is_hold() const {
+    return kind == StateKind::kHold || kind == StateKind::kVersion3Lease ||
+           kind == StateKind::kExecutionHold;
+  }
   bool is_lock() const {
     return kind == StateKind::kRangeLock || kind == StateKind::kWholeFileLock ||
            kind == StateKind::kLockWait;
@@ -91,27 +96,6 @@ struct Reference {
   }
 };
 
-// The fields of a Reference that is a hold of a mount on a regular file. See leases.h.
-struct Lease {
-  ClientId client;
-  StateKind kind = StateKind::kLease;
-  uint8_t is_blocked = 0;       // See Announcement::blocks_acknowledgment.
-  uint8_t has_stale_pages = 0;  // PageState::kStale, at the last partial acknowledgment.
-  // Values of LeaseList::announcement_count: the last one that the mount has acknowledged, and the
-  // last one that it has acknowledged at least partially.
-  uint32_t acknowledged_count = 0;
-  uint64_t token = 0;
-  Address inode = 0;
-  uint32_t partial_count = 0;
-  // A waiter turns the lease into a plain hold after this long without a change.
-  uint32_t timeout_ms = 0;
-  uint64_t progress_count = 0;  // Grows while a long refresh advances.
-  // The leases of an inode form a list that starts at Inode::leases, newest first.
-  LockIndex next_lease = 0;
-  LockIndex previous_lease = 0;
-};
-
-static_assert(sizeof(Lease) == kStateBytes && offsetof(Lease, inode) == offsetof(Reference, inode));
 static_assert(sizeof(ClientRecord) == kStateBytes && sizeof(Reference) == kStateBytes);
 static_assert(offsetof(ClientRecord, kind) == offsetof(Reference, kind));
 

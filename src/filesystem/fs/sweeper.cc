@@ -22,13 +22,14 @@ constexpr uint32_t kNodeCountPerTakeoverInterval = 16;
 constexpr size_t kGroupsPerSlice = 16;
 // A step ends once it has read this many bitmaps, state records and inodes.
 constexpr size_t kMaxStepReadCount = 2048;
+constexpr size_t kMaxWatchedExecutionCount = 256;
 constexpr Duration kPollDelay = std::chrono::milliseconds(1);
 constexpr int kMaxShutdownPollCount = 2000;
 
 // One visit of all groups.
 struct Cycle {
   std::vector<Address> remaining_groups;
-  // The format is version 1, and no slice of this cycle has failed.
+  // Superblock::has_version_1_inodes is set, and no slice of this cycle has failed.
   bool is_migrating = false;
   size_t read_count = 0;
   // The clients that this cycle has started to watch.
@@ -118,33 +119,38 @@ Task<> sweep_inodes(Volume& volume, const std::vector<Address>& groups, Cycle& c
 
 Task<> finish_migration(Volume& volume) {
   Minitransaction items;
-  items.write(0, kSuperblockAddress + offsetof(Superblock, version), view_bytes(kFormatVersion));
+  items.write(0, kSuperblockAddress + offsetof(Superblock, has_version_1_inodes),
+              view_bytes(uint64_t{0}));
   // This session has freed the inodes, so the write depends on that.
   co_await volume.channel.execute(items, volume.channel.make_deadline(), Acknowledgment::kDurable);
   co_return kDone;
 }
 
 Task<Cycle> begin_cycle(Volume& volume) {
-  const uint32_t version = co_await read_format_version(volume);
-  if (version == 2) co_await finish_migration(volume);
+  const Superblock superblock = co_await read_superblock(volume.durable_channel);
   co_await volume.groups.refresh_groups();
-  Cycle cycle = {volume.groups.list_groups(), version == 1};
+  Cycle cycle = {volume.groups.list_groups(), superblock.has_version_1_inodes != 0};
   // Sweepers that run for less than a cycle must not all visit the same groups.
   std::vector<Address>& groups = cycle.remaining_groups;
   std::rotate(groups.begin(), groups.begin() + volume.random() % groups.size(), groups.end());
   co_return cycle;
 }
 
-Task<> sweep_next_slice(Volume& volume, Cycle& cycle) {
+std::vector<Address> take_slice(Cycle& cycle) {
   std::vector<Address>& remaining = cycle.remaining_groups;
   const auto begin = remaining.end() - std::min(remaining.size(), kGroupsPerSlice);
-  const std::vector<Address> groups(begin, remaining.end());
+  std::vector<Address> groups(begin, remaining.end());
   remaining.erase(begin, remaining.end());
+  return groups;
+}
+
+Task<> sweep_next_slice(Volume& volume, Cycle& cycle) {
+  const std::vector<Address> groups = take_slice(cycle);
   const bool is_migrating = std::exchange(cycle.is_migrating, false);
   if (is_migrating) co_await sweep_inodes(volume, groups, cycle);
   cycle.is_migrating = is_migrating;
   co_await sweep_references(volume, groups, cycle);
-  if (remaining.empty() && is_migrating) co_await finish_migration(volume);
+  if (cycle.remaining_groups.empty() && is_migrating) co_await finish_migration(volume);
   co_return kDone;
 }
 
@@ -192,11 +198,7 @@ Task<> run_sweeper(Volume& volume, Bytes heartbeat) {
 }
 
 std::vector<uint64_t> list_held_generations(const ClientState& state) {
-  std::vector<uint64_t> generations;
-  for (const auto& [generation, use] : state.inode_uses) {
-    if (!use.holds.empty()) generations.push_back(generation);
-  }
-  return generations;
+  return {state.held_generations.begin(), state.held_generations.end()};
 }
 
 Task<> repair_once(Volume& volume) {
@@ -254,6 +256,46 @@ Task<> run_repairs(Volume& volume) {
   co_return kDone;
 }
 
+Task<> wait_for_watcher(Volume& volume, ClientId client) {
+  while (volume.state.tasks.is_running(client.nonce))
+    co_await volume.durable_channel.sleep_for(10 * kPollDelay);
+  co_return kDone;
+}
+
+// Returns at most kMaxWatchedExecutionCount of the execution holds on `id`.
+Task<std::vector<StoredReference>> find_execution_holds(Volume& volume, InodeId id) {
+  Cycle cycle = {volume.groups.list_groups()};
+  std::erase_if(cycle.remaining_groups,
+                [id](Address group) { return get_node_id(group) != id.get_node_id(); });
+  std::vector<StoredReference> holds;
+  while (!cycle.remaining_groups.empty()) {
+    const std::vector<Address> groups = take_slice(cycle);
+    const std::vector<Unit> units = co_await read_used_units(volume, Table::kStates, groups, cycle);
+    for (const Unit& unit : units) {
+      const auto hold = parse_bytes<Reference>(unit.bytes);
+      if (hold.kind == StateKind::kExecutionHold && hold.inode == get_inode_address(id))
+        holds.push_back({unit.address, hold});
+      if (holds.size() == kMaxWatchedExecutionCount) co_return holds;
+    }
+  }
+  co_return holds;
+}
+
+// Ends at the first live client, which denies writes in any case.
+Task<> sweep_executions(Volume& volume, InodeId id) {
+  while (true) {
+    const std::vector<StoredReference> holds = co_await find_execution_holds(volume, id);
+    if (holds.empty()) co_return kDone;
+    for (const StoredReference& hold : holds) watch_client(volume, hold.reference.client);
+    for (const StoredReference& hold : holds) {
+      co_await wait_for_watcher(volume, hold.reference.client);
+      const bool is_released = co_await is_abandoned(volume, hold.reference);
+      if (!is_released) co_return kDone;
+      co_await release_reference(volume, hold);
+    }
+  }
+}
+
 Task<> release_everything(Volume& volume) {
   ClientState& state = volume.state;
   while (!state.locks.empty()) {
@@ -264,7 +306,8 @@ Task<> release_everything(Volume& volume) {
   // This abandons all holds at once, in case the time ends before each is released.
   const uint64_t unregistration_key = (state.id.nonce | kMinNonce) ^ 2;
   state.tasks.start(unregistration_key, unregister_client(volume));
-  for (auto& entry : state.inode_uses) entry.second.pin_count = entry.second.open_count = 0;
+  for (auto& [generation, use] : state.inode_uses)
+    use.pin_count = use.open_count = use.execution_count = 0;
   const std::vector<uint64_t> generations = list_held_generations(state);
   for (const uint64_t generation : generations) {
     (void)co_await update_holds(volume, generation).capture();
@@ -300,15 +343,15 @@ void request_repair(Volume& volume) {
   volume.state.tasks.start(kRepairTask, run_repairs(volume));
 }
 
+void start_execution_sweep(Volume& volume, InodeId id) {
+  volume.state.tasks.start(id.generation, sweep_executions(volume, id));
+}
+
 Task<> sweep_and_expire(Volume& volume) {
   // The sweeper would keep restarting the watchers of live clients.
   const auto resume_sweeper = volume.state.pause_sweeper();
   const Cycle cycle = co_await sweep_all_groups(volume);
-  for (const ClientId& client : cycle.clients) {
-    while (volume.state.tasks.is_running(client.nonce)) {
-      co_await volume.durable_channel.sleep_for(10 * kPollDelay);
-    }
-  }
+  for (const ClientId& client : cycle.clients) co_await wait_for_watcher(volume, client);
   co_await sweep_all_groups(volume);
   co_return kDone;
 }

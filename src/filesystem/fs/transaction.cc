@@ -74,7 +74,9 @@ void Transaction::drop_claims() {
 }
 
 Timestamp Transaction::get_time() {
-  if (time_ == 0) time_ = get_current_time();
+  // No step between two such times cancels the wraparound of an update count; see make_attributes.
+  constexpr Timestamp kResolution = 4;
+  if (time_ == 0) time_ = get_current_time() / kResolution * kResolution;
   return time_;
 }
 
@@ -106,8 +108,8 @@ bool Transaction::is_valid_address(Table table, Address address, size_t count) {
   return false;
 }
 
-void Transaction::expect(Field field, ByteView expected) {
-  items_.compare(get_node_id(field.object), get_offset(field.get_address()), expected);
+void Transaction::expect(Field field, ByteView expected, ByteView mask) {
+  items_.compare(get_node_id(field.object), get_offset(field.get_address()), expected, mask);
   guards_.push_back({Guard::Kind::kField, field.object, field.offset});
 }
 
@@ -275,11 +277,14 @@ void Transaction::record_unknown_outcome() {
 Task<TransactionResult> Transaction::commit() {
   append_bitmap_items();
   if (is_fence_missing()) co_await append_fence_compare();
-  Channel::Exchange exchange = volume_.channel.send(items_, deadline_, ack_);
+  Cancellation* cancellation = nullptr;
+  if (is_cancellable_) cancellation = co_await CancellationAwaiter();
+  Channel::Exchange exchange = volume_.channel.send(items_, deadline_, ack_, cancellation);
   TransactionResult result = co_await exchange;
   if (!result.status.ok()) {
     auto recovered =
-        co_await volume_.channel.recover_result(result, items_, deadline_, ack_).capture();
+        co_await volume_.channel.recover_result(result, items_, deadline_, ack_, cancellation)
+            .capture();
     if (recovered.error().number == EINPROGRESS) record_unknown_outcome();
     if (!recovered.ok()) co_return recovered.error();
     result = *std::move(recovered);
@@ -293,8 +298,8 @@ Task<TransactionResult> Transaction::commit() {
 Task<> Transaction::confirm_error(Error error) {
   // The transaction may have stored a reference that this client does not know.
   if (error.number == EINPROGRESS && volume_.state.is_registered()) request_repair(volume_);
-  const bool is_derived =
-      error.number != ERESTART && error.number != ETIMEDOUT && error.number != EINPROGRESS;
+  const bool is_derived = error.number != ERESTART && error.number != ETIMEDOUT &&
+                          error.number != EINPROGRESS && error.number != EINTR;
   if (is_derived && unknown_address_ != 0) {
     // The cluster may have grown. A read outside the known nodes makes the client find out.
     (void)co_await volume_.channel.read(unknown_address_, 1, deadline_).capture();
@@ -306,6 +311,28 @@ Task<> Transaction::confirm_error(Error error) {
   const TransactionResult result = co_await volume_.channel.execute(items_, deadline_, ack_);
   if (result.committed) co_return error;
   co_return co_await handle_failure(result);
+}
+
+void Transaction::apply_modifications(Address object, const TransactionResult& result,
+                                      Bytes& bytes) const {
+  const auto store = [&](size_t offset, ByteView data) {
+    bytes.replace(offset, data.size(), data);
+  };
+  for (const Minitransaction::Item& item : items_.get_items()) {
+    // An address before the object wraps around to a large offset.
+    const uint64_t offset = make_address(item.node_id, item.offset) - object;
+    if (offset >= bytes.size()) continue;
+    if (item.kind == ItemKind::kWrite) store(offset, items_.get_data(item));
+    if (item.kind != ItemKind::kAdd && item.kind != ItemKind::kMaximize) continue;
+    const auto value = parse_bytes<uint64_t>(ByteView(bytes).substr(offset));
+    store(offset, view_bytes(item.kind == ItemKind::kAdd ? value + item.operand
+                                                         : std::max(value, item.operand)));
+  }
+  for (size_t index = 0; index < allocated_pointers_.size(); ++index) {
+    const Field field = allocated_pointers_[index];
+    if (field.object == object)
+      store(field.offset, view_bytes(get_allocated_pointer(result, index)));
+  }
 }
 
 void Transaction::keep_only_compares() {
@@ -322,7 +349,7 @@ void Transaction::keep_only_compares() {
 
 void Transaction::handle_commit(const TransactionResult& result) {
   for (size_t index = 0; index < allocated_pointers_.size(); ++index) {
-    const uint64_t pointer = allocation_base_ + result.allocations[0][index] * kBlockBytes;
+    const uint64_t pointer = get_allocated_pointer(result, index);
     record_cache_update(CacheUpdate::Kind::kWrite, allocated_pointers_[index], view_bytes(pointer));
   }
   for (const CacheUpdate& update : cache_updates_) apply_to_cache(update);

@@ -28,7 +28,6 @@ struct Field {
   }
 };
 
-Timestamp get_current_time();
 ByteView get_zero_block();
 
 // What the earlier attempts of an operation went through.
@@ -37,6 +36,7 @@ struct AttemptHistory {
   uint32_t lost_claim_count = 0;  // The attempts that claimed a unit in use.
   uint32_t failed_allocation_count = 0;
   uint32_t contended_search_count = 0;
+  bool lacks_gap_blocks = false;  // See GapMap::store_changes.
 };
 
 class Transaction {
@@ -49,6 +49,7 @@ class Transaction {
   Volume& get_volume() const { return volume_; }
   Deadline get_deadline() const { return deadline_; }
   uint32_t get_attempt_index() const { return history_.attempt_count; }
+  AttemptHistory& get_history() const { return history_; }
   // Returns the same wall time in each call.
   Timestamp get_time();
   // Returns the same random, odd value in each call.
@@ -66,7 +67,7 @@ class Transaction {
 
   // Compares a field. A mismatch corrects it in the cached object, so that the next attempt needs
   // no read, and refreshes the rest of the object in the background.
-  void expect(Field field, ByteView expected);
+  void expect(Field field, ByteView expected, ByteView mask = {});
   // Like expect, for a field whose change makes the whole cached object useless, so it is evicted.
   void expect_identity(Field field, ByteView expected);
   // Like expect, for an object that is cached under `key` and needs no refresh.
@@ -109,10 +110,15 @@ class Transaction {
   void omit_fence() { needs_fence_ = false; }
   // For a change of this client's locks. The next one excludes it; see OwnerLocks::version.
   void mark_as_lock_change() { is_lock_change_ = true; }
+  // Subjects the commit to the Cancellation of the awaiting task.
+  void mark_as_cancellable() { is_cancellable_ = true; }
   void require_durable_result() { ack_ = Acknowledgment::kDurable; }
 
   // Executes the items. Fails with ERESTART if a compare or the allocation fails.
   Task<TransactionResult> commit();
+  // Turns the `bytes` of `object` that the committed transaction has read into those that it has
+  // left. Precondition: no write to `object` has a mask.
+  void apply_modifications(Address object, const TransactionResult& result, Bytes& bytes) const;
   // Lets a read-only transaction commit again, with other reads under the same compares.
   void keep_only_compares();
   // Returns ERESTART if `error` was derived from stale bytes, else `error`.
@@ -148,6 +154,9 @@ class Transaction {
   Task<> append_fence_compare();
   void record_unknown_outcome();
   void apply_to_cache(const CacheUpdate& update);
+  uint64_t get_allocated_pointer(const TransactionResult& result, size_t index) const {
+    return allocation_base_ + result.allocations[0][index] * kBlockBytes;
+  }
   void handle_commit(const TransactionResult& result);
   // Returns ERESTART.
   Task<> handle_failure(const TransactionResult& result);
@@ -161,6 +170,7 @@ class Transaction {
   std::optional<Acknowledgment> ack_;
   bool needs_fence_ = true;
   bool is_lock_change_ = false;
+  bool is_cancellable_ = false;
   Minitransaction items_;
   std::optional<NodeId> substitute_node_id_;  // For a node that is nearly full.
   Address unknown_address_ = 0;               // One that is_valid_address found in no node.
@@ -189,6 +199,12 @@ std::invoke_result_t<Stage, Transaction&> run_transaction(Volume& volume, Stage 
     const Result<> confirmed = co_await transaction.confirm_error(result.error()).capture();
     if (confirmed.error().number != ERESTART) co_return confirmed.error();
   }
+}
+
+template <typename T>
+Task<> discard_result(Task<T> task) {
+  co_await task;
+  co_return kDone;
 }
 
 // Repeats a transaction that commits a bounded part of a change, until it returns true.

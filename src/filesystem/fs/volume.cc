@@ -91,10 +91,17 @@ Task<> format_volume(Volume& volume, FormatOptions options) {
   co_return co_await volume.channel.sync();
 }
 
-Task<Superblock> read_superblock(Channel& channel) {
-  const Bytes bytes =
-      co_await channel.read(kSuperblockAddress, sizeof(Superblock), channel.make_deadline());
-  co_return parse_bytes<Superblock>(bytes);
+// Has no effect if another client raises the version first.
+Task<> raise_format_version(Channel& channel, const Superblock& stored) {
+  Superblock raised = stored;
+  raised.version = kFormatVersion;
+  raised.required_features = 0;
+  raised.has_version_1_inodes = stored.version == 1 ? 1 : 0;
+  Minitransaction items;
+  items.compare(0, kSuperblockAddress, view_bytes(stored))
+      .write(0, kSuperblockAddress, view_bytes(raised));
+  co_await channel.execute(items, channel.make_deadline(), Acknowledgment::kDurable);
+  co_return kDone;
 }
 
 uint64_t count_free_units(const TableLayout& layout, ByteView header) {
@@ -132,15 +139,26 @@ Task<> load_superblock(Volume& volume) {
                          "inodes_per_group={}",
                          superblock.version, kFormatVersion, superblock.inodes_per_group);
   }
+  if (superblock.version == kFormatVersion &&
+      (superblock.required_features & ~kSupportedFeatures) != 0) {
+    co_return make_errno(ENOTSUP,
+                         "the file system needs a later release: required_features={:#x} "
+                         "supported_features={:#x}",
+                         superblock.required_features, kSupportedFeatures);
+  }
   volume.geometry = Geometry(superblock.inodes_per_group);
   volume.root = make_inode_id(kSuperblockAddress + volume.geometry[Table::kInodes].table_offset,
                               superblock.root_generation);
-  co_return co_await volume.groups.load();
+  co_await volume.groups.load();
+  if (superblock.version < kFormatVersion)
+    co_await raise_format_version(volume.channel, superblock);
+  co_return kDone;
 }
 
-Task<uint32_t> read_format_version(Volume& volume) {
-  const Superblock superblock = co_await read_superblock(volume.durable_channel);
-  co_return superblock.version;
+Task<Superblock> read_superblock(Channel& channel) {
+  const Bytes bytes =
+      co_await channel.read(kSuperblockAddress, sizeof(Superblock), channel.make_deadline());
+  co_return parse_bytes<Superblock>(bytes);
 }
 
 void handle_rollback(Volume& volume) {

@@ -53,9 +53,10 @@ struct Volume {
   std::vector<Minitransaction> spare_items;
 };
 
-// Reads the superblock into `volume`, after formatting if its options ask for that.
+// Reads the superblock into `volume`, after formatting if its options ask for that. Raises an
+// earlier format version.
 Task<> load_superblock(Volume& volume);
-Task<uint32_t> read_format_version(Volume& volume);
+Task<Superblock> read_superblock(Channel& channel);
 Task<Usage> read_usage(Volume& volume);
 
 }  // namespace minitx::fs

@@ -1,7 +1,6 @@
 // Updates of an inode whose times come from a client with a clock that is ahead.
 #include "fs/inodes.h"
 #include "process_fixture.h"
-#include "unit/known_bugs.h"
 
 namespace minitx::fs {
 namespace {
@@ -59,7 +58,8 @@ TEST_F(ClockOffsetTest, ADelayedWriteLowersNoTime) {
 
 TEST_F(ClockOffsetTest, ANewEntryReplacesTheTimesThatItsClientHasRead) {
   store_future_time(MINITX_INODE_FIELD(root_, write_time));
-  EXPECT_EQ(run_task(fs_->get_attributes(root_)).modification_time, future_time_);
+  // The creation of `file_` counts as 1 ns.
+  EXPECT_EQ(run_task(fs_->get_attributes(root_)).modification_time, future_time_ + 1);
   create_file(root_, "other");
   expect_current_times(root_);
 }
@@ -87,19 +87,11 @@ TEST_F(ClockOffsetTest, EachChangeOfAttributesRaisesAChangeTimeThatItsClientHasN
   EXPECT_EQ(run_task(observer->get_attributes(file_)).modification_time, 5);
 }
 
-TEST_F(ClockOffsetTest, ANewEntryReplacesTheTimesThatItsClientHasNotRead) {
+TEST_F(ClockOffsetTest, ANewEntryChangesTheTimesThatItsClientHasNotRead) {
   store_future_time(MINITX_INODE_FIELD(root_, write_time));
   create_file(root_, "other");
   const Timestamp time = run_task(fs_->get_attributes(root_)).modification_time;
-  EXPECT_KNOWN_BUG("USER4", EXPECT_NE(time, future_time_));
-}
-
-TEST_F(ClockOffsetTest, ARenewalKeepsAnExplicitTimeOfAnotherClient) {
-  run_task(start_process()->set_attributes(root_, {.modification_time = 5}));
-  run_task(run_transaction(fs_->get_volume(), [this](Transaction& transaction) {
-    return renew_write_time(transaction, root_);
-  }));
-  EXPECT_EQ(run_task(fs_->get_attributes(root_)).modification_time, 5);
+  EXPECT_GT(time, future_time_);
 }
 
 TEST_F(ClockOffsetTest, ADelayedRenameChangesTheTimeOfItsDirectory) {
@@ -114,7 +106,7 @@ TEST_F(ClockOffsetTest, ADelayedRenameChangesTheTimeOfItsDirectory) {
   cluster_.run_until_idle();
   ASSERT_EQ(run_task(fs_->lookup(root_, "new")).inode, file_);
   const Timestamp time = run_task(fs_->get_attributes(root_)).modification_time;
-  EXPECT_KNOWN_BUG("LAST2", EXPECT_NE(time, earlier_time));
+  EXPECT_GT(time, earlier_time);
 }
 
 }  // namespace

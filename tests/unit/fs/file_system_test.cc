@@ -40,7 +40,7 @@ TEST(OpenTest, RefusesAnUnformattedSmallOrOccupiedCluster) {
 
 TEST_F(FileSystemTest, RefusesAnotherFormatVersion) {
   cluster_.execute_now(
-      Minitransaction().write(0, kSuperblockAddress + offsetof(Superblock, version), "\x04"));
+      Minitransaction().write(0, kSuperblockAddress + offsetof(Superblock, version), "\x05"));
   EXPECT_EQ(FileSystem::open(cluster_, {.use_background_thread = false}).error().number, ENOTSUP);
 }
 
@@ -103,7 +103,8 @@ TEST_F(FileSystemTest, StoresAttributes) {
   const CreateOptions options = {
       .permissions = 0640, .user_id = 7, .group_id = 8, .type = S_IFCHR, .device = 99};
   const Attributes created = run_task(fs_->create(root_, "device", options));
-  EXPECT_EQ(run_task(fs_->get_attributes(root_)).modification_time, created.change_time);
+  // The directory has had one update, which its times include as 1 ns.
+  EXPECT_EQ(run_task(fs_->get_attributes(root_)).modification_time, created.change_time + 1);
   run_task(fs_->set_attributes(created.inode,
                                {.group_id = 9, .access_time = -5, .modification_time = 6}));
   const Attributes found = run_task(fs_->lookup(root_, "device"));
@@ -116,7 +117,7 @@ TEST_F(FileSystemTest, StoresAttributes) {
 TEST_F(FileSystemTest, AnUpdateReplacesAModificationTimeInTheFuture) {
   run_task(fs_->set_attributes(root_, {.modification_time = INT64_MAX}));
   const Attributes created = run_task(fs_->create(root_, "file"));
-  EXPECT_EQ(run_task(fs_->get_attributes(root_)).modification_time, created.change_time);
+  EXPECT_EQ(run_task(fs_->get_attributes(root_)).modification_time, created.change_time + 1);
 }
 
 TEST_F(FileSystemTest, RejectsBadArguments) {

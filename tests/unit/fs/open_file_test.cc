@@ -261,12 +261,13 @@ TEST_F(OpenFileTest, FreesTheUnlinkedInodesOfFormatVersion1) {
   write_value(MINITX_INODE_FIELD(large, reference_count).get_address(), uint32_t{0});
   EXPECT_EQ(run_check().problem_counts[ProblemKind::kOrphan], 1);
   write_value(kSuperblockAddress + offsetof(Superblock, version), uint32_t{1});
+  Process& upgrader = start_process();
   EXPECT_EQ(expect_consistent().unlinked_inodes.size(), 2);
 
-  EXPECT_EQ(get_errno(start_process()->open_inode(large)), ESTALE);
+  EXPECT_EQ(get_errno(upgrader->open_inode(large)), ESTALE);
   cluster_.run_for(kRecoveryTime);
   EXPECT_THAT(expect_consistent().unlinked_inodes, ElementsAre(file_));
-  EXPECT_EQ(run_task(read_format_version(fs_->get_volume())), kFormatVersion);
+  EXPECT_EQ(run_task(read_superblock(fs_->get_volume().channel)).has_version_1_inodes, 0);
 }
 
 class LargeClusterTest : public ProcessFixture {

@@ -111,17 +111,6 @@ TEST_F(OverflowTest, CheckReportsAWrongBitmapOfAnOverflowBlock) {
   }
 }
 
-TEST_F(OverflowTest, ASweepRaisesFormatVersion2) {
-  const InodeId file = create_file(root_, "file");
-  cluster_.execute_now(
-      Minitransaction().write(0, kSuperblockAddress + offsetof(Superblock, version), "\x02"));
-  fs_ = open_file_system();
-  run_task(fs_->reclaim_abandoned());
-  EXPECT_EQ(run_task(read_format_version(fs_->get_volume())), 3);
-  EXPECT_EQ(run_task(fs_->lookup(root_, "file")).inode, file);
-  expect_consistent();
-}
-
 class OneNodeOverflowTest : public OverflowTest {
  protected:
   OneNodeOverflowTest() : OverflowTest(1) {}

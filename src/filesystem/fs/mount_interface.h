@@ -1,0 +1,81 @@
+// What a mount needs beyond FileSystem. A mount includes no other private header of the library.
+//
+// Each Attributes result comes from the operation's own minitransaction, and includes its effect.
+// The results of operations that overlap in time can arrive in either order.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "fs/cancellation.h"
+#include "fs/errors.h"
+#include "fs/keyed_mutex.h"
+#include "fs/lock_ranges.h"
+#include "fs/operation_options.h"
+#include "fs/status.h"
+#include "minitx/fs/file_system.h"
+
+namespace minitx::fs {
+
+// Returns whether `left` lacks an update that `right` includes. They must be fewer than 2^31 writes
+// or 2^17 other updates of their inode apart, so use this only for operations that overlap in time.
+inline bool is_older(const Attributes& left, const Attributes& right) {
+  return static_cast<int32_t>(left.update_count - right.update_count) < 0;
+}
+
+// A copyable view of a FileSystem. Only the callbacks of that object's client may use it.
+class MountInterface {
+ public:
+  explicit MountInterface(FileSystem& file_system) : volume_(&file_system.get_volume()) {}
+
+  // Returns the inode that `name` names. Unlike FileSystem::lookup, it needs no node of that inode.
+  Task<InodeId> resolve_name(InodeId directory, std::string name) const;
+  // Like FileSystem::get_attributes, but it also succeeds while this client has lost its locks.
+  Task<Attributes> get_unfenced_attributes(InodeId inode) const;
+
+  // Like FileSystem::open_inode. A nested open takes one read.
+  Task<Attributes> open_inode(InodeId inode, OpenOptions options) const;
+  // `access` is that of the open. CreateOptions::opens_inode counts as OpenAccess::kWrite.
+  Task<> close_inode(InodeId inode, OpenAccess access) const;
+
+  Task<ReadResult> read(InodeId inode, uint64_t offset, size_t length) const;
+  Task<WriteResult> write(InodeId inode, uint64_t offset, Bytes data, WriteMode mode,
+                          UpdateOptions options = {}) const;
+  Task<Attributes> set_attributes(InodeId inode, AttributeChanges changes,
+                                  UpdateOptions options = {}) const;
+  Task<Attributes> allocate_bytes(InodeId inode, uint64_t offset, uint64_t length,
+                                  UpdateOptions options = {}) const;
+
+  // No update of names returns the attributes of a directory that it changes, because that read
+  // would make all updates of the directory conflict.
+  Task<Attributes> link(InodeId inode, InodeId directory, std::string name) const;
+  RemovalTask remove_name(InodeId directory, std::string name, bool expects_directory,
+                          RemovalCheck check = {}) const;
+  RemovalTask rename(InodeId old_directory, std::string old_name, InodeId new_directory,
+                     std::string new_name, RenameMode mode, RemovalCheck old_check = {},
+                     RemovalCheck new_check = {}) const;
+
+  // Like FileSystem::set_lock and wait_for_lock. Precondition: lock.mode != LockMode::kUnlocked.
+  Task<Attributes> acquire_lock(InodeId inode, FileLock lock) const;
+  Task<Attributes> wait_for_lock(InodeId inode, FileLock lock,
+                                 std::function<bool()> is_cancelled) const;
+  // Returns the sorted ranges of an owner. The result is valid until the caller suspends.
+  const std::vector<FileLock>& get_granted_ranges(const OwnerKey& owner) const;
+  // Records that the process with the locks of `held_owners` waits for `lock`, or for nothing if
+  // that has no conflict or would close a cycle. Returns false if that cycle is a deadlock. Call it
+  // periodically during the wait, with the same `probed_tokens`.
+  Task<bool> store_lock_wait(std::vector<OwnerKey> held_owners, InodeId inode, FileLock lock,
+                             ProbedTokens& probed_tokens) const;
+
+  // Ends each running or later wait for an unknown outcome after `timeout`, with EINPROGRESS.
+  void limit_outcome_waits(Duration timeout) const;
+  Task<> sleep_for(Duration delay) const;
+  uint64_t draw_random_number() const;
+
+ private:
+  Volume* volume_;
+};
+
+}  // namespace minitx::fs
