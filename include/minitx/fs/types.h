@@ -94,8 +94,9 @@ enum class RenameMode : uint8_t { kReplace, kNoReplace };
 
 inline constexpr uint64_t kMaxLockOffset = INT64_MAX;
 
-// The locks of fcntl and of flock. Locks of different kinds never conflict.
-enum class LockKind : uint8_t { kRange, kWholeFile };
+// The locks of fcntl and of flock. Locks of different kinds never conflict. kClosing has the rules
+// of kWholeFile; a mount takes one to announce that a close is about to release its other locks.
+enum class LockKind : uint8_t { kRange, kWholeFile, kClosing };
 enum class LockMode : uint8_t { kUnlocked, kShared, kExclusive };
 
 struct FileLock {

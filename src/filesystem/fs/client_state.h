@@ -112,6 +112,8 @@ struct ClientState {
   ClientId id;
   // A second record, created by a lock call while the node of the first one was unavailable.
   std::optional<ClientId> separate_lock_id;
+  // True once a MountInterface exists, whose writes need gap maps.
+  bool is_mount = false;
   // The last value for ClientRecord::uses_fences, and the last one before `fences` was cleared.
   uint64_t fence_sequence = 1;
   uint64_t cleared_fence_sequence = 1;

@@ -121,24 +121,24 @@ Task<bool> change_size(Transaction& transaction, InodeUpdate update, uint64_t si
   const Inode inode = co_await load_writable_file(transaction, id);
   if (auto error = apply_options(transaction, update, inode)) co_return *error;
   BlockMap map(transaction, id, inode);
-  uint64_t end_index = kEndBlockIndex;
-  if (size > 0) end_index = co_await find_data_end_index(transaction, inode);
+  GapMap gaps(transaction, id, inode, map);
+  co_await gaps.add_change(size, 0);
+  // The root of the last tree must stay if the gap map exists or is about to.
+  uint64_t end_index = gaps.has_new_gaps() ? kFirstGapMapIndex : kEndBlockIndex;
+  if (size > 0 && !gaps.has_new_gaps())
+    end_index = co_await find_data_end_index(transaction, inode);
   const std::optional<uint64_t> stop_index =
       co_await map.free_range(divide_up(size, kBlockBytes), end_index);
   if (stop_index) {
     // A pointer block can remain, without blocks, beyond the end of the file.
     expect_size(transaction, id, inode);
     size = std::min(inode.size, *stop_index * kBlockBytes);
-  } else if (size > 0) {
-    if (const size_t kept_bytes = size % kBlockBytes; kept_bytes != 0) {
-      const uint64_t last = co_await map.find_pointer(size / kBlockBytes, BlockMap::Access::kRead);
-      if (has_data(last))
-        transaction.write_uncached(last + kept_bytes, get_zero_block().substr(kept_bytes));
-    }
-    GapMap gaps(transaction, id, inode, map);
-    co_await gaps.add_change(size, 0);
-    co_await gaps.store_changes();
+  } else if (const size_t kept_bytes = size % kBlockBytes; kept_bytes != 0) {
+    const uint64_t last = co_await map.find_pointer(size / kBlockBytes, BlockMap::Access::kRead);
+    if (has_data(last))
+      transaction.write_uncached(last + kept_bytes, get_zero_block().substr(kept_bytes));
   }
+  co_await gaps.store_changes();
   transaction.write(MINITX_INODE_FIELD(id, size), view_bytes(size));
   record_data_change(transaction, id, map);
   co_return !stop_index;

@@ -75,14 +75,22 @@ Task<bool> GapMap::is_gap(ByteRange range) {
   co_return true;
 }
 
-bool GapMap::records_gaps() const {
-  return inode_.reference_count > 0 && !transaction_.get_history().lacks_gap_blocks;
+bool GapMap::may_have_mount() {
+  const ClientState& state = transaction_.get_volume().state;
+  if (inode_.reference_count != 1 || state.is_mount ||
+      !state.held_generations.contains(id_.generation)) {
+    return inode_.reference_count > 0;
+  }
+  transaction_.expect(MINITX_INODE_FIELD(id_, reference_count), view_bytes(inode_.reference_count));
+  return false;
 }
 
 Task<> GapMap::add_change(uint64_t offset, uint64_t length) {
   const ByteRange written = {offset, offset + length};
   written_ = written;
-  if (!records_gaps() || written.end == 0) co_return kDone;
+  records_gaps_ =
+      written.end > 0 && !transaction_.get_history().lacks_gap_blocks && may_have_mount();
+  if (!records_gaps_) co_return kDone;
   const uint64_t size = inode_.size;
   const bool ends_inside_block = length > 0 && written.end % kBlockBytes != 0;
   if (written.end < size) {
@@ -102,7 +110,7 @@ Task<> GapMap::add_change(uint64_t offset, uint64_t length) {
 }
 
 void GapMap::add_first_data(ByteRange written) {
-  if (!records_gaps()) return;
+  if (!records_gaps_) return;
   if (written.begin % kBlockBytes != 0)
     gaps_.push_back({written.begin - written.begin % kBlockBytes, written.begin});
   if (written.end % kBlockBytes != 0 && written.end < inode_.size)

@@ -7,7 +7,7 @@
 // set bit or a missing block proves nothing. So a write sets its bits, and nothing else has to.
 //
 // The caller of such a write asks only about gaps that are newer than its open. Gaps are therefore
-// recorded only while the inode has a reference, and the last close frees the map.
+// recorded only while a mount may have the file open, and the last close frees the map.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -37,7 +37,8 @@ class GapMap {
   // Declares a write of `length` bytes at `offset`. With a `length` of 0, the file only grows to at
   // least `offset`. Expects as much of the size as the resulting gaps depend on.
   Task<> add_change(uint64_t offset, uint64_t length);
-  // Declares that `written`, which is inside one block, is the first data of that block.
+  // Declares that `written`, which is inside one block, is the first data of that block. Must
+  // follow add_change.
   void add_first_data(ByteRange written);
   bool has_new_gaps() const { return !gaps_.empty(); }
   // Adds the items for those declarations. Must follow all other claims: if no block is left, it
@@ -45,7 +46,8 @@ class GapMap {
   Task<> store_changes();
 
  private:
-  bool records_gaps() const;
+  // Returns whether a mount may have the file open, and expects it if not.
+  bool may_have_mount();
   Task<> set_bits(ByteRange range);
   // Precondition: `gap` is inside one block of the file.
   Task<> clear_bits(ByteRange gap);
@@ -54,6 +56,7 @@ class GapMap {
   InodeId id_;
   const Inode& inode_;
   BlockMap& blocks_;
+  bool records_gaps_ = false;
   ByteRange written_;
   absl::InlinedVector<ByteRange, 3> gaps_;
 };

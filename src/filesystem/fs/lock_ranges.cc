@@ -3,10 +3,18 @@
 #include <algorithm>
 
 namespace minitx::fs {
+namespace {
+
+// By LockKind.
+constexpr std::array kStateKinds = {StateKind::kRangeLock, StateKind::kWholeFileLock,
+                                    StateKind::kClosingLock};
+
+}  // namespace
 
 FileLock decode_lock(const Reference& reference) {
-  if (reference.kind == StateKind::kLockWait) return {};
-  return {.kind = reference.kind == StateKind::kRangeLock ? LockKind::kRange : LockKind::kWholeFile,
+  const auto* kind = std::ranges::find(kStateKinds, reference.kind);
+  if (kind == kStateKinds.end()) return {};
+  return {.kind = static_cast<LockKind>(kind - kStateKinds.begin()),
           .mode = reference.is_exclusive != 0 ? LockMode::kExclusive : LockMode::kShared,
           .first_offset = reference.first_offset,
           .last_offset = reference.last_offset,
@@ -14,7 +22,7 @@ FileLock decode_lock(const Reference& reference) {
 }
 
 Reference encode_lock(Reference owner, const FileLock& lock) {
-  owner.kind = lock.kind == LockKind::kRange ? StateKind::kRangeLock : StateKind::kWholeFileLock;
+  owner.kind = kStateKinds[static_cast<size_t>(lock.kind)];
   owner.is_exclusive = lock.mode == LockMode::kExclusive ? 1 : 0;
   owner.process_id = lock.process_id;
   owner.first_offset = lock.first_offset;

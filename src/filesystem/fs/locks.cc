@@ -21,6 +21,8 @@ OwnerKey get_owner_key(InodeId inode, const FileLock& lock) {
 }
 
 std::optional<Error> check_lock(const FileLock& lock) {
+  if (lock.kind > LockKind::kClosing)
+    return make_errno(EINVAL, "invalid lock kind={}", static_cast<int>(lock.kind));
   const bool is_whole_file = lock.first_offset == 0 && lock.last_offset == kMaxLockOffset;
   if (lock.first_offset <= lock.last_offset && lock.last_offset <= kMaxLockOffset &&
       (lock.kind == LockKind::kRange || is_whole_file)) {
@@ -28,7 +30,7 @@ std::optional<Error> check_lock(const FileLock& lock) {
   }
   return make_errno(
       EINVAL, "invalid lock range: first_offset={} last_offset={} limit={} is_whole_file={}",
-      lock.first_offset, lock.last_offset, kMaxLockOffset, lock.kind == LockKind::kWholeFile);
+      lock.first_offset, lock.last_offset, kMaxLockOffset, lock.kind != LockKind::kRange);
 }
 
 // Returns the first of `locks` that conflicts with `request` by the owner of `token`, and erases
@@ -215,7 +217,7 @@ Task<> poll_once(Volume& volume, InodeId inode, FileLock lock, Attributes* attri
   const Result<> locked = co_await apply_request(volume, inode, lock, attributes).capture();
   if (locked.ok()) co_return kDone;
   // Otherwise two owners that both convert a shared lock would wait for each other.
-  if (locked.error().number == EAGAIN && lock.kind == LockKind::kWholeFile) {
+  if (locked.error().number == EAGAIN && lock.kind != LockKind::kRange) {
     lock.mode = LockMode::kUnlocked;
     const Result<> unlocked = co_await apply_request(volume, inode, lock, nullptr).capture();
     if (!unlocked.ok()) co_return unlocked.error();

@@ -45,6 +45,10 @@ Task<InodeId> read_entry(Transaction& transaction, Name name) {
 
 }  // namespace
 
+MountInterface::MountInterface(FileSystem& file_system) : volume_(&file_system.get_volume()) {
+  volume_->state.is_mount = true;
+}
+
 Task<InodeId> MountInterface::resolve_name(InodeId directory, std::string name) const {
   return run_transaction(*volume_, [=, name = std::move(name)](Transaction& transaction) {
     return read_entry(transaction, {directory, name});

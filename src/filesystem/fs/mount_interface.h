@@ -28,7 +28,8 @@ inline bool is_older(const Attributes& left, const Attributes& right) {
 // A copyable view of a FileSystem. Only the callbacks of that object's client may use it.
 class MountInterface {
  public:
-  explicit MountInterface(FileSystem& file_system) : volume_(&file_system.get_volume()) {}
+  // Precondition: the first MountInterface of `file_system` precedes its first open.
+  explicit MountInterface(FileSystem& file_system);
 
   // Returns the inode that `name` names. Unlike FileSystem::lookup, it needs no node of that inode.
   Task<InodeId> resolve_name(InodeId directory, std::string name) const;

@@ -33,7 +33,8 @@ enum class StateKind : uint16_t {
   kWholeFileLock,
   kVersion3Lease,  // A kHold whose other fields have no meaning. Nothing creates one.
   kLockWait,
-  kExecutionHold  // See write_denial.h.
+  kExecutionHold,  // See write_denial.h.
+  kClosingLock
 };
 
 // A superset of some node ids, modulo kBitCount.
@@ -89,7 +90,7 @@ struct Reference {
   }
   bool is_lock() const {
     return kind == StateKind::kRangeLock || kind == StateKind::kWholeFileLock ||
-           kind == StateKind::kLockWait;
+           kind == StateKind::kClosingLock || kind == StateKind::kLockWait;
   }
   bool has_same_owner(const Reference& other) const {
     return client == other.client && token == other.token;

@@ -40,8 +40,8 @@ Task<> expect_not_executed(Transaction& transaction, InodeId id, const Inode& in
 }
 
 void add_execution(Transaction& transaction, InodeId id, const Inode& inode) {
+  expect_extension_state(transaction, id, inode);
   if (!inode.has_extension()) {
-    expect_extension_state(transaction, id, inode);
     transaction.write(MINITX_INODE_FIELD(id, extension_state), view_bytes(kValidExtension));
     transaction.write(MINITX_INODE_FIELD(id, extension), view_bytes(InodeExtension{}));
   }

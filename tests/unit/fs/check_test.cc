@@ -4,6 +4,7 @@
 #include "fixture.h"
 #include "fs/directory_format.h"
 #include "fs/inodes.h"
+#include "fs/mount_interface.h"
 
 namespace minitx::fs {
 namespace {
@@ -192,6 +193,22 @@ TEST_F(CheckTest, CycleWithConsistentCounts) {
   write_field(MINITX_INODE_FIELD(root_, link_count), 2);
   write_field(MINITX_INODE_FIELD(inner_, link_count), 3);
   expect_problems({kCycle});
+}
+
+TEST_F(CheckTest, FindsDataInARecordedGap) {
+  const MountInterface mount(*fs_);
+  const InodeId file = run_task(fs_->create(root_, "sparse", {.opens_inode = true})).inode;
+  run_task(mount.write(file, 100, "data", WriteMode::kOverwrite));
+  expect_consistent();
+  write_bytes(get_first_block(file) + 99, "x");
+  expect_problems({kInvalidInode});
+}
+
+TEST_F(CheckTest, FindsAWrongExecutionCount) {
+  run_task(MountInterface(*fs_).open_inode(file_, {.access = OpenAccess::kExecute}));
+  expect_consistent();
+  write_field(MINITX_INODE_FIELD(file_, extension), 2);
+  expect_problems({kReferenceCountMismatch});
 }
 
 }  // namespace

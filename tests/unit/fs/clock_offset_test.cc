@@ -109,5 +109,53 @@ TEST_F(ClockOffsetTest, ADelayedRenameChangesTheTimeOfItsDirectory) {
   EXPECT_GT(time, earlier_time);
 }
 
+TEST_F(ClockOffsetTest, EachUpdateOfNamesOrBlocksRaisesAChangeTimeThatItsClientHasNotRead) {
+  Process& observer = start_process();
+  store_future_time(MINITX_INODE_FIELD(file_, write_time));
+  Attributes previous = run_task(observer->get_attributes(file_));
+  const auto expect_new_times = [&](Task<> update, bool changes_modification_time) {
+    run_task(std::move(update));
+    const Attributes current = run_task(observer->get_attributes(file_));
+    EXPECT_GT(current.change_time, previous.change_time);
+    EXPECT_EQ(current.modification_time != previous.modification_time, changes_modification_time);
+    EXPECT_TRUE(is_older(previous, current));
+    EXPECT_FALSE(is_older(current, previous));
+    previous = current;
+  };
+  expect_new_times(fs_->link(file_, root_, "second"), false);
+  expect_new_times(fs_->rename(root_, "second", root_, "third"), false);
+  expect_new_times(fs_->unlink(root_, "third"), false);
+  expect_new_times(fs_->allocate_blocks(file_, 0, 1), true);
+}
+
+TEST_F(ClockOffsetTest, ExplicitTimesReadBackExactly) {
+  run_task(fs_->write(file_, 0, "data"));
+  for (const InodeId inode : {file_, root_}) {
+    for (const Timestamp time : {future_time_ | 1, Timestamp{0}, Timestamp{-7}}) {
+      run_task(fs_->set_attributes(inode, {.access_time = time + 1, .modification_time = time}));
+      run_task(fs_->set_attributes(inode, {.permissions = 0700}));
+      const Attributes attributes = run_task(start_process()->get_attributes(inode));
+      EXPECT_EQ(attributes.modification_time, time);
+      EXPECT_EQ(attributes.access_time, time + 1);
+    }
+  }
+}
+
+TEST_F(ClockOffsetTest, TheWraparoundOfTheUpdateCountChangesTheTimesAndKeepsTheEntryCount) {
+  store_future_time(MINITX_INODE_FIELD(root_, write_time));
+  cluster_.execute_now(Minitransaction().write(
+      0, MINITX_INODE_FIELD(root_, directory.update_count).get_address(), view_bytes(UINT32_MAX)));
+  Process& observer = start_process();
+  const Attributes earlier = run_task(observer->get_attributes(root_));
+  EXPECT_LT(earlier.modification_time, future_time_ + 20'000);
+  run_task(fs_->unlink(root_, "file"));
+  const Attributes later = run_task(observer->get_attributes(root_));
+  EXPECT_NE(later.modification_time, earlier.modification_time);
+  EXPECT_NE(later.change_time, earlier.change_time);
+  EXPECT_TRUE(is_older(earlier, later));
+  EXPECT_EQ(later.size, 0);
+  expect_consistent();
+}
+
 }  // namespace
 }  // namespace minitx::fs

@@ -28,7 +28,8 @@ class FaultyClient::FaultySession : public Session {
     return 0;
   }
   void get_outcome_async(TransactionId id, Duration timeout, ResultCallback callback) override {
-    session_->get_outcome_async(id, timeout, std::move(callback));
+    if (!client_.drops_outcome_queries)
+      session_->get_outcome_async(id, timeout, std::move(callback));
   }
   void wait_until_durable_async(Duration timeout, StatusCallback callback) override {
     session_->wait_until_durable_async(timeout, std::move(callback));

@@ -34,6 +34,8 @@ class FaultyClient : public Client {
 
   // The last nodes, which this client has not heard of.
   uint32_t unknown_node_count = 0;
+  // No query of an unknown outcome gets an answer.
+  bool drops_outcome_queries = false;
   // Is called for each minitransaction that is sent.
   std::function<void(const Minitransaction&, const ExecuteOptions&)> on_execute;
 

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "fixture.h"
+#include "fs/mount_interface.h"
 #include "fs/volume.h"
 
 namespace minitx::fs {
@@ -274,6 +275,74 @@ TEST_P(ModelTest, ConcurrentOperationsKeepTheInvariants) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range(0, 4));
+
+// One open file, whose model also knows which bytes are written.
+class OpenFileModelTest : public ModelTest {
+ protected:
+  void resize_model(size_t size) {
+    contents_.resize(size);
+    written_flags_.resize(size);
+  }
+
+  Attributes write_bytes(const MountInterface& mount, uint64_t offset, size_t length) {
+    const auto mode = static_cast<WriteMode>(std::min<uint64_t>(draw_index(8), 2));
+    const Bytes data(length, static_cast<char>(draw_index(2)));
+    const WriteResult result = run_task(mount.write(file_, offset, data, mode));
+    if (mode == WriteMode::kAppend) offset = contents_.size();
+    EXPECT_EQ(result.offset, offset);
+    EXPECT_EQ(result.is_refused,
+              mode == WriteMode::kNoOverwrite && written_flags_.find('w', offset) < offset + length)
+        << "offset=" << offset << " length=" << length << " size=" << contents_.size();
+    if (!result.is_refused) {
+      resize_model(std::max(contents_.size(), offset + length));
+      contents_.replace(offset, length, data);
+      written_flags_.replace(offset, length, length, 'w');
+    }
+    return result.attributes;
+  }
+
+  Attributes change_file(FileSystem& client) {
+    const MountInterface mount(client);
+    const uint64_t alignment = draw_index(4) == 0 ? kBlockBytes : 1;
+    const uint64_t offset = draw_index(10 * kBlockBytes) / alignment * alignment;
+    const size_t length = divide_up(1 + draw_index(1 << draw_index(14)), alignment) * alignment;
+    const uint64_t choice = draw_index(12);
+    if (choice <= 1) {
+      resize_model(offset);
+      return run_task(mount.set_attributes(file_, {.size = offset}));
+    }
+    if (choice == 2) {
+      resize_model(std::max(contents_.size(), offset + length));
+      return run_task(mount.allocate_bytes(file_, offset, length));
+    }
+    if (choice > 3) return write_bytes(mount, offset, length);
+    run_task(client.free_blocks(file_, offset / kBlockBytes, UINT64_MAX));
+    const size_t size = contents_.size();
+    resize_model(offset - offset % kBlockBytes);
+    resize_model(size);
+    return run_task(client.get_attributes(file_));
+  }
+
+  const InodeId file_ = run_task(fs_->create(root_, "file", {.opens_inode = true})).inode;
+  Bytes contents_;
+  Bytes written_flags_;  // 'w' for each written byte.
+};
+
+TEST_P(OpenFileModelTest, RefusesExactlyTheOverwritesAndReturnsTheStoredAttributes) {
+  const auto get_fields = [](const Attributes& each) {
+    return std::tuple(each.size, each.block_count, each.data_version, each.modification_time,
+                      each.change_time, each.update_count);
+  };
+  for (int index = 0; index < 5000 && !HasFailure(); ++index) {
+    const Attributes returned = change_file(draw_client());
+    const ReadResult stored = run_task(MountInterface(*fs_).read(file_, 0, contents_.size() + 1));
+    EXPECT_TRUE(stored.data == contents_);
+    EXPECT_EQ(get_fields(returned), get_fields(stored.attributes));
+    if (index % 100 == 0) expect_consistent();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OpenFileModelTest, testing::Range(0, 4));
 
 }  // namespace
 }  // namespace minitx::fs

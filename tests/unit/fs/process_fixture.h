@@ -5,6 +5,7 @@
 
 #include "faulty_client.h"
 #include "fixture.h"
+#include "fs/mount_interface.h"
 
 namespace minitx::fs {
 
@@ -35,6 +36,16 @@ class ProcessFixture : public FileSystemFixture {
     MINITX_CHECK(opened.ok(), "{}", opened.error().message);
     process.file_system = *std::move(opened);
     return process;
+  }
+
+  MountInterface start_mount() { return MountInterface(*start_process().file_system); }
+
+  // Returns the exchanges of a task that must succeed.
+  template <typename T>
+  uint32_t count_exchanges(Task<T> task) {
+    Trace trace;
+    run_task(std::move(task).record_trace(trace));
+    return trace.exchange_count;
   }
 
   // Lets the other clients expire a process that is alive.

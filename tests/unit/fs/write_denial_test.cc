@@ -1,0 +1,99 @@
+// Files that a client executes.
+#include "fs/volume.h"
+#include "process_fixture.h"
+
+namespace minitx::fs {
+namespace {
+
+class WriteDenialTest : public ProcessFixture {
+ protected:
+  Task<Attributes> open_file(const MountInterface& mount, OpenAccess access) {
+    return mount.open_inode(file_, {.access = access});
+  }
+
+  const InodeId file_ = create_file_with_contents("program", "code");
+  Process& runner_process_ = start_process();
+  const MountInterface runner_{*runner_process_.file_system};
+  const MountInterface writer_ = start_mount();
+};
+
+TEST_F(WriteDenialTest, DeniesEachChangeOfDataUntilTheLastClose) {
+  run_task(open_file(writer_, OpenAccess::kWrite));
+  run_task(open_file(runner_, OpenAccess::kExecute));
+  run_task(open_file(runner_, OpenAccess::kExecute));
+  run_task(runner_.close_inode(file_, OpenAccess::kExecute));
+  EXPECT_EQ(get_errno(writer_.write(file_, 0, "x", WriteMode::kOverwrite)), ETXTBSY);
+  EXPECT_EQ(get_errno(open_file(runner_, OpenAccess::kWrite)), ETXTBSY);
+  EXPECT_EQ(get_errno(open_file(start_mount(), OpenAccess::kWrite)), ETXTBSY);
+  EXPECT_EQ(get_errno(fs_->append(file_, "x")), ETXTBSY);
+  EXPECT_EQ(get_errno(fs_->truncate(file_, 0)), ETXTBSY);
+  EXPECT_EQ(get_errno(fs_->allocate_bytes(file_, 0, 10)), ETXTBSY);
+  EXPECT_EQ(get_errno(fs_->free_blocks(file_, 0, 1)), ETXTBSY);
+  run_task(fs_->set_attributes(file_, {.permissions = 0700}));
+  cluster_.run_for(kRecoveryTime);
+  EXPECT_EQ(get_errno(fs_->write(file_, 0, "x")), ETXTBSY);
+  EXPECT_EQ(run_task(fs_->read(file_, 0, 10)), "code");
+  EXPECT_EQ(expect_consistent().hold_count, 2);
+  run_task(runner_.close_inode(file_, OpenAccess::kExecute));
+  run_task(fs_->write(file_, 0, "x"));
+}
+
+TEST_F(WriteDenialTest, AnOpenForReadingOnTheSameClientDeniesNothing) {
+  run_task(open_file(runner_, OpenAccess::kRead));
+  run_task(open_file(runner_, OpenAccess::kExecute));
+  EXPECT_EQ(get_errno(fs_->write(file_, 0, "x")), ETXTBSY);
+  run_task(runner_.close_inode(file_, OpenAccess::kExecute));
+  EXPECT_EQ(expect_consistent().hold_count, 1);
+  runner_process_.kill();
+  const Duration start_time = cluster_.get_time();
+  run_task(fs_->write(file_, 0, "x"));
+  EXPECT_LT(cluster_.get_time() - start_time, std::chrono::milliseconds(1));
+}
+
+TEST_F(WriteDenialTest, ARemovedExecutableStaysProtectedAndIsFreedAtItsClose) {
+  run_task(open_file(runner_, OpenAccess::kExecute));
+  run_task(runner_process_->unlink(root_, "program"));
+  EXPECT_EQ(get_errno(fs_->write(file_, 0, "x")), ETXTBSY);
+  run_task(runner_.close_inode(file_, OpenAccess::kExecute));
+  expect_no_references(1);
+}
+
+TEST_F(WriteDenialTest, ADeniedWriterReleasesTheHoldOfADeadClientWithoutTheSweeper) {
+  const auto resume_own_sweeper = fs_->get_volume().state.pause_sweeper();
+  const auto resume_other_sweeper = processes_.back()->get_volume().state.pause_sweeper();
+  run_task(open_file(runner_, OpenAccess::kExecute));
+  runner_process_.kill();
+  EXPECT_EQ(get_errno(open_file(writer_, OpenAccess::kWrite)), ETXTBSY);
+  cluster_.run_for(kClientTimeout * 11 / 10);
+  run_task(open_file(writer_, OpenAccess::kWrite));
+  expect_consistent();
+}
+
+TEST_F(WriteDenialTest, AClientThatWasExpiredByMistakeDeniesWritesAgain) {
+  run_task(open_file(runner_, OpenAccess::kExecute));
+  pause_until_expired(runner_process_);
+  cluster_.run_for(kClientTimeout);
+  EXPECT_EQ(get_errno(fs_->write(file_, 0, "x")), ETXTBSY);
+  EXPECT_EQ(expect_consistent().hold_count, 1);
+}
+
+TEST_F(WriteDenialTest, ClientsThatStartAtOnceDoNotFailEachOthersCompares) {
+  constexpr uint32_t kClientCount = 1000;
+  std::vector<MountInterface> mounts;
+  mounts.reserve(kClientCount);
+  for (uint32_t index = 0; index < kClientCount; ++index) mounts.push_back(start_mount());
+  Trace trace;
+  for (const MountInterface& mount : mounts) {
+    start_task(open_file(mount, OpenAccess::kExecute).record_trace(trace),
+               [](const Result<Attributes>& result) { EXPECT_TRUE(result.ok()); });
+  }
+  EXPECT_EQ(expect_consistent().hold_count, kClientCount);
+  // Only the first execution of a file changes a compared field.
+  EXPECT_LT(trace.stale_cache_count, kClientCount);
+  for (const MountInterface& mount : mounts)
+    run_task(mount.close_inode(file_, OpenAccess::kExecute));
+  run_task(fs_->write(file_, 0, "x"));
+}
+
+}  // namespace
+}  // namespace minitx::fs
