@@ -234,7 +234,11 @@ Task<WriteResult> write_contents(Transaction& transaction, InodeUpdate update, u
   BlockMap map(transaction, id, inode);
   GapMap gaps(transaction, id, inode, map);
   bool is_refused = false;
-  if (mode == WriteMode::kNoOverwrite) {
+  if (mode == WriteMode::kNoOverwrite && offset > inode.size) {
+    expect_size(transaction, id, inode);
+    is_refused = true;
+  } else if (mode == WriteMode::kNoOverwrite) {
+    expect_min_size(transaction, id, inode, offset);
     const MappedBlocks blocks = co_await map.map_blocks(block_range, BlockMap::Access::kRead);
     is_refused = co_await has_written_byte(transaction, id, inode, gaps, range, blocks);
   }

@@ -48,8 +48,9 @@ enum class WriteMode : uint8_t {
   kOverwrite,
   // The write ignores its offset, and starts at the end of the file.
   kAppend,
-  // The write is refused if it would replace a byte that was written, even a zero. The file must be
-  // open, and a gap that is older than that open can count as written; see gap_map.h.
+  // The write is refused if it starts beyond the end of the file, or would replace a byte that was
+  // written, even a zero. The file must be open, and a gap that is older than that open can count
+  // as written; see gap_map.h.
   kNoOverwrite
 };
 

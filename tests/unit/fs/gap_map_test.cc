@@ -13,9 +13,15 @@ class GapMapTest : public ProcessFixture {
     run_task(second_.open_inode(file_, {}));
   }
 
-  // Returns whether the write was accepted.
+  // Returns whether the write was accepted. Like a mount's, it is unconditional beyond the end.
+  Task<bool> write_unless_written(MountInterface mount, uint64_t offset, Bytes data) {
+    const WriteResult result = co_await mount.write(file_, offset, data, WriteMode::kNoOverwrite);
+    if (offset <= result.attributes.size) co_return !result.is_refused;
+    co_await mount.write(file_, offset, data, WriteMode::kOverwrite);
+    co_return true;
+  }
   bool try_write(const MountInterface& mount, uint64_t offset, const Bytes& data) {
-    return !run_task(mount.write(file_, offset, data, WriteMode::kNoOverwrite)).is_refused;
+    return run_task(write_unless_written(mount, offset, data));
   }
 
   uint64_t close_and_count_blocks(const MountInterface& mount) {
@@ -28,9 +34,8 @@ class GapMapTest : public ProcessFixture {
   Task<> write_records(MountInterface mount, size_t first_index, size_t stride) {
     for (size_t index = first_index; index < kRecordCount; index += stride) {
       const Bytes record(kRecordBytes, static_cast<char>(first_index));
-      const WriteResult result =
-          co_await mount.write(file_, index * kRecordBytes, record, WriteMode::kNoOverwrite);
-      EXPECT_FALSE(result.is_refused) << "index=" << index;
+      const bool is_accepted = co_await write_unless_written(mount, index * kRecordBytes, record);
+      EXPECT_TRUE(is_accepted) << "index=" << index;
     }
     co_return kDone;
   }
@@ -49,6 +54,14 @@ TEST_F(GapMapTest, WrittenZerosAreNoGap) {
   EXPECT_TRUE(result.is_refused);
   EXPECT_EQ(result.attributes.size, 10);
   EXPECT_EQ(run_task(fs_->get_attributes(file_)).update_count, before.update_count);
+}
+
+TEST_F(GapMapTest, AWriteAtTheEndBeforeATruncationIsRefused) {
+  const Bytes block(kBlockBytes, 'x');
+  EXPECT_TRUE(try_write(first_, 0, block));
+  run_task(second_.set_attributes(file_, {.size = 0}));
+  EXPECT_TRUE(
+      run_task(first_.write(file_, kBlockBytes, block, WriteMode::kNoOverwrite)).is_refused);
 }
 
 TEST_F(GapMapTest, EachByteOfAGapTakesOneWriteAtAnyOffset) {

@@ -285,13 +285,14 @@ class OpenFileModelTest : public ModelTest {
   }
 
   Attributes write_bytes(const MountInterface& mount, uint64_t offset, size_t length) {
-    const auto mode = static_cast<WriteMode>(std::min<uint64_t>(draw_index(8), 2));
+    const auto mode = static_cast<WriteMode>(std::min<uint64_t>(draw_index(5), 2));
     const Bytes data(length, static_cast<char>(draw_index(2)));
     const WriteResult result = run_task(mount.write(file_, offset, data, mode));
     if (mode == WriteMode::kAppend) offset = contents_.size();
     EXPECT_EQ(result.offset, offset);
     EXPECT_EQ(result.is_refused,
-              mode == WriteMode::kNoOverwrite && written_flags_.find('w', offset) < offset + length)
+              mode == WriteMode::kNoOverwrite &&
+                  (offset > contents_.size() || written_flags_.find('w', offset) < offset + length))
         << "offset=" << offset << " length=" << length << " size=" << contents_.size();
     if (!result.is_refused) {
       resize_model(std::max(contents_.size(), offset + length));
