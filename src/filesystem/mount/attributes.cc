@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "fs/transaction.h"
+#include "fs/mount_interface.h"
 
 namespace minitx::mount {
 namespace {
@@ -60,21 +60,6 @@ fs::AttributeChanges make_changes(const struct stat& values, int field_mask) {
   return changes;
 }
 
-bool is_explicit_time_change(int field_mask) {
-  constexpr int kCurrentTimes = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
-  return (field_mask & kCurrentTimes) != kCurrentTimes;
-}
-
-void apply_changes(const fs::AttributeChanges& changes, fs::Attributes& attributes) {
-  const uint32_t permissions = changes.permissions.value_or(attributes.mode) & ALLPERMS;
-  attributes.mode = (attributes.mode & S_IFMT) | permissions;
-  attributes.user_id = changes.user_id.value_or(attributes.user_id);
-  attributes.group_id = changes.group_id.value_or(attributes.group_id);
-  attributes.size = changes.size.value_or(attributes.size);
-  attributes.access_time = changes.access_time.value_or(attributes.access_time);
-  attributes.modification_time = changes.modification_time.value_or(attributes.modification_time);
-}
-
 fs::FileLock make_range_lock(const struct flock& values, uint64_t owner) {
   const auto first_offset = static_cast<uint64_t>(values.l_start);
   return {.kind = fs::LockKind::kRange,
@@ -104,15 +89,6 @@ struct flock make_flock(const fs::FileLock& lock) {
     values.l_len = lock.last_offset - lock.first_offset + 1;
   values.l_pid = lock.process_id;
   return values;
-}
-
-bool has_same_permissions(const fs::Attributes& left, const fs::Attributes& right) {
-  return left.mode == right.mode && left.user_id == right.user_id &&
-         left.group_id == right.group_id;
-}
-
-uint32_t get_set_id_bits(uint32_t mode) {
-  return mode & ((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID);
 }
 
 }  // namespace minitx::mount

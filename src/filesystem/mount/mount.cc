@@ -9,8 +9,8 @@
 #include <csignal>
 
 #include "base/errors.h"
-#include "fs/status.h"
-#include "mount/direct_io.h"
+#include "mount/fuse_kernel.h"
+#include "mount/init_flags.h"
 #include "mount/mount_point.h"
 #include "mount/operations.h"
 #include "mount/request_loop.h"
@@ -21,6 +21,8 @@ namespace minitx::mount {
 namespace {
 
 constexpr Duration kPeriodicTaskInterval = std::chrono::milliseconds(100);
+// An abandoned update blocks its inodes until its outcome is known, however long that takes.
+constexpr Duration kOutcomeTimeout = std::chrono::years(10);
 
 std::atomic<bool> is_stop_requested = false;
 
@@ -34,29 +36,42 @@ void install_signal_handlers() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
-Status serve_until_stopped(Client& client, Server& server, fuse_session& session,
-                           Duration timeout) {
-  KernelCache& kernel_cache = server.get_kernel_cache();
-  MINITX_RETURN_IF_ERROR(kernel_cache.attach(session));
-  auto next_periodic_time = std::chrono::steady_clock::now();
+class SystemClock final : public Clock {
+ public:
+  explicit SystemClock(fs::FileSystem& file_system) : library_(file_system) {}
+
+  Time get_time() const override { return std::chrono::steady_clock::now(); }
+  Task<> sleep_for(Duration delay) override { return library_.sleep_for(delay); }
+
+ private:
+  fs::MountInterface library_;
+};
+
+Status serve_until_stopped(Client& client, const SessionData& data, fuse_session& session) {
+  Context& context = data.server.context;
+  const auto stop_serving = [&] {
+    if (std::exchange(context.is_stopping, true)) return;
+    data.kernel.stop_jobs();
+    context.library.limit_outcome_waits(context.options.timeout);
+  };
+  Clock::Time next_periodic_time;
   Status status = run_request_loop(client, session, [&] {
-    if (const auto now = std::chrono::steady_clock::now(); now >= next_periodic_time) {
+    if (const Clock::Time now = context.clock.get_time(); now >= next_periodic_time) {
       next_periodic_time = now + kPeriodicTaskInterval;
-      server.run_periodic_tasks();
+      data.server.run_periodic_tasks();
     }
-    if (is_stop_requested) server.stop();
-    return is_stop_requested && !kernel_cache.is_busy();
+    if (is_stop_requested) stop_serving();
+    return is_stop_requested && !data.kernel.has_jobs();
   });
-  server.stop();
-  server.cancel_writebacks();
-  while (!server.get_requests().is_empty()) {
+  stop_serving();
+  while (!context.requests.is_empty() || data.kernel.has_jobs()) {
     client.poll(kPeriodicTaskInterval);
-    server.get_requests().abandon_requests(timeout);
+    data.server.run_periodic_tasks();
   }
   return status;
 }
 
-Status mount_and_serve(Client& client, Server& server, const MountOptions& options) {
+Status mount_and_serve(Client& client, SessionData data, const MountOptions& options) {
   const fuse_lowlevel_ops operations = make_operations();
   std::string program = "minitx";
   std::string mount_options = "-ofsname=minitx,subtype=minitx,default_permissions,noatime";
@@ -64,7 +79,7 @@ Status mount_and_serve(Client& client, Server& server, const MountOptions& optio
   std::array<char*, 2> argument_values = {program.data(), mount_options.data()};
   fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
   const std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)> session(
-      fuse_session_new(&arguments, &operations, sizeof(operations), &server), fuse_session_destroy);
+      fuse_session_new(&arguments, &operations, sizeof(operations), &data), fuse_session_destroy);
   fuse_opt_free_args(&arguments);
   if (!session) return {StatusCode::kIoError, "cannot create a FUSE session"};
   install_signal_handlers();
@@ -72,12 +87,15 @@ Status mount_and_serve(Client& client, Server& server, const MountOptions& optio
     return make_error(StatusCode::kIoError, "cannot mount: mount_point={}", options.mount_point);
   }
   const std::optional<dev_t> device_number = find_device_number(options.mount_point);
-  server.set_device_number(device_number.value_or(0));
-  Status status = {StatusCode::kIoError, "cannot set the I/O functions of the FUSE session"};
-  if (request_direct_io_mappings(*session)) {
+  Status status =
+      data.kernel.attach_session(*session, {options.mount_point, device_number.value_or(0)});
+  if (!add_init_flags(*session)) {
+    status = {StatusCode::kIoError, "cannot set the I/O functions of the FUSE session"};
+  }
+  if (status.ok()) {
     const Watchdog watchdog(options.mount_point);
     spdlog::info("mounted: mount_point={}", options.mount_point);
-    status = serve_until_stopped(client, server, *session, options.timeout);
+    status = serve_until_stopped(client, data, *session);
   }
   // libfuse unmounts by path. After a lazy unmount, another file system can be there.
   if (find_device_number(options.mount_point) == device_number) fuse_session_unmount(session.get());
@@ -93,14 +111,20 @@ Status run_mount(Client& client, MountOptions options) {
       const auto file_system,
       make_status_or(fs::FileSystem::open(client, {.ack = Acknowledgment::kDurable,
                                                    .timeout = options.timeout,
+                                                   .outcome_timeout = kOutcomeTimeout,
                                                    .client_timeout = options.client_timeout,
                                                    .use_background_thread = false,
                                                    .format = fs::FormatOptions()})));
   // With a pin, even an idle mount soon notices when the process that reclaims space has died.
   MINITX_RETURN_IF_ERROR(
       make_status(file_system->wait(file_system->pin(file_system->get_root())).error()));
-  Server server(*file_system, options);
-  return mount_and_serve(client, server, options);
+  MINITX_ASSIGN_OR_RETURN(
+      const fs::Attributes root,
+      make_status_or(file_system->wait(file_system->get_attributes(file_system->get_root()))));
+  SystemClock clock(*file_system);
+  FuseKernel kernel(client);
+  Server server(*file_system, options, kernel, clock, root);
+  return mount_and_serve(client, {server, kernel}, options);
 }
 
 }  // namespace minitx::mount

@@ -17,10 +17,13 @@ struct MountOptions {
   // Other mounts may release this one's locks and open files after this long without a heartbeat.
   Duration client_timeout = std::chrono::seconds(10);
   bool allows_other_users = false;
-  // Reads through the kernel's page cache, which is revalidated before each read call. That saves
-  // the transfer when an open file is read again. It is off because first reads are slower
-  // (journal/mount-coherence.md). Kernels before 6.6 always use it.
+  // Every descriptor with O_RDONLY reads through the kernel's page cache, which is revalidated
+  // before each call. That allows MAP_SHARED, and saves the transfer when a file is read again. It
+  // is off because such a read can return a part of a concurrent write. Turn it on for files that
+  // are not changed while they are read (journal/mount-without-dirty-pages.md).
   bool uses_page_cache = false;
+  // Above this number of nodes, the kernel is made to forget those that are not in use.
+  size_t max_node_count = size_t{1} << 16;
 };
 
 // Formats the cluster if it is empty, and serves until the file system is unmounted or the process

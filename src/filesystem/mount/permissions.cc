@@ -1,73 +1,34 @@
 #include "mount/permissions.h"
 
-#include <linux/capability.h>
+#include <fcntl.h>
 #include <unistd.h>
 
-#include <algorithm>
-
-#include "mount/attributes.h"
-#include "mount/thread_status.h"
-
 namespace minitx::mount {
-namespace {
 
-// The kernel's __FMODE_EXEC, among the flags of the open that execve makes.
-constexpr int kExecuteFlag = 0x20;
-
-}  // namespace
-
-bool has_capability(const fuse_ctx& caller, const fs::Attributes& attributes, int capability) {
-  const auto credentials = find_credentials(caller.pid, caller.uid, attributes.user_id);
-  return credentials ? (credentials->capability_mask >> capability & 1) != 0 : caller.uid == 0;
+bool has_same_permissions(const fs::Attributes& left, const fs::Attributes& right) {
+  return left.mode == right.mode && left.user_id == right.user_id &&
+         left.group_id == right.group_id;
 }
 
-Access get_access(const fuse_ctx& caller, const fs::Attributes& attributes, uint32_t mask) {
-  const auto check_bits = [&](int shift) {
-    return (attributes.mode >> shift & mask) == mask ? Access::kAllowed : Access::kDenied;
-  };
-  Access access = Access::kUnknown;
-  if (caller.uid == attributes.user_id) {
-    access = check_bits(6);
-  } else if (caller.gid == attributes.group_id || check_bits(3) == check_bits(0)) {
-    access = check_bits(3);
-  } else if (const auto found = find_credentials(caller.pid, caller.uid, attributes.user_id)) {
-    access = check_bits(std::ranges::count(found->group_ids, attributes.group_id) > 0 ? 3 : 0);
-  }
-  if (access == Access::kAllowed || has_capability(caller, attributes, CAP_DAC_OVERRIDE) ||
-      ((mask & W_OK) == 0 && has_capability(caller, attributes, CAP_DAC_READ_SEARCH))) {
-    return Access::kAllowed;
-  }
-  return access;
+bool is_owner_or_root(const Caller& caller, const fs::Attributes& attributes) {
+  return caller.user_id == 0 || caller.user_id == attributes.user_id;
+}
+
+bool is_access_certain(const Caller& caller, const fs::Attributes& attributes, uint32_t mask) {
+  const auto has_bits = [&](int shift) { return (attributes.mode >> shift & mask) == mask; };
+  if (caller.user_id == 0) return true;
+  if (caller.user_id == attributes.user_id) return has_bits(6);
+  return has_bits(3) && (caller.group_id == attributes.group_id || has_bits(0));
 }
 
 uint32_t get_open_mask(int open_flags) {
-  if ((open_flags & kExecuteFlag) != 0) return X_OK;
   const int access_mode = open_flags & O_ACCMODE;
   const bool writes = access_mode != O_RDONLY || (open_flags & O_TRUNC) != 0;
   return (access_mode != O_WRONLY ? R_OK : 0) | (writes ? W_OK : 0);
 }
 
-bool is_change_denied(const fuse_ctx& caller, const fs::Attributes& attributes,
-                      const fs::AttributeChanges& changes) {
-  if (caller.uid == attributes.user_id) return false;
-  if (changes.user_id || changes.group_id) return !has_capability(caller, attributes, CAP_CHOWN);
-  // The kernel clears the set-id bits in the name of any writer.
-  const uint32_t cleared_mode = attributes.mode & ~get_set_id_bits(attributes.mode);
-  return changes.permissions && ((*changes.permissions ^ cleared_mode) & ALLPERMS) != 0 &&
-         !has_capability(caller, attributes, CAP_FOWNER);
-}
-
-int check_time_change(const fuse_ctx& caller, const fs::Attributes& attributes, bool is_explicit) {
-  if (caller.uid == attributes.user_id || has_capability(caller, attributes, CAP_FOWNER)) return 0;
-  if (is_explicit) return EPERM;
-  return get_access(caller, attributes, W_OK) == Access::kDenied ? EACCES : 0;
-}
-
-fs::RemovalCheck make_removal_check(const fuse_ctx& caller, const fs::Attributes& directory) {
-  if ((directory.mode & S_ISVTX) == 0 || caller.uid == directory.user_id) return {};
-  return {[caller](uint32_t user_id) {
-    return caller.uid == user_id || has_capability(caller, {.user_id = user_id}, CAP_FOWNER);
-  }};
+fs::UpdateOptions make_content_update_options(const Caller& caller) {
+  return {.clears_set_id_bits = caller.user_id != 0};
 }
 
 }  // namespace minitx::mount

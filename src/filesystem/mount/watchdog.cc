@@ -34,6 +34,8 @@ FileDescriptor open_abort_file(const std::string& mount_point) {
 [[noreturn]] void abort_after_parent_exit(pid_t parent_id, int abort_descriptor) {
   dup2(abort_descriptor, STDIN_FILENO);
   close_range(STDIN_FILENO + 1, ~0U, 0);
+  // A signal to the process group of the mount must not end this process too.
+  setsid();
   sigset_t signals;
   sigfillset(&signals);
   sigprocmask(SIG_SETMASK, &signals, nullptr);

@@ -1,8 +1,9 @@
 // A child process that aborts the FUSE connection if the mount's process is killed.
 //
-// The kernel normally does that when the process closes /dev/fuse. But a thread of KernelCache can
-// be in an uninterruptible wait for a page whose request the dead process never answers. It would
-// keep /dev/fuse open, and every user of the mount would hang.
+// The kernel normally does that when the process closes /dev/fuse. But a notification, which
+// FuseKernel sends if no helper call can do its work, can be in an uninterruptible wait for a
+// request that the dead process never answers. It would keep /dev/fuse open, and the mount's users
+// would hang.
 #pragma once
 
 #include <sys/types.h>

@@ -1,4 +1,4 @@
-#include "mount/direct_io.h"
+#include "mount/init_flags.h"
 
 #include <linux/fuse.h>
 #include <sys/uio.h>
@@ -6,30 +6,18 @@
 
 #include <array>
 #include <atomic>
-#include <cstring>
 
 namespace minitx::mount {
 namespace {
 
-// FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of `flags2`.
-constexpr uint32_t kAllowMmapFlag = 1U << (36 - 32);
-
 // The id of the FUSE_INIT request. A notification has id 0.
 std::atomic<uint64_t> init_request_id = 0;
-bool is_enabled = false;
 
 ssize_t read_request(int descriptor, void* buffer, size_t buffer_bytes, void* /*user_data*/) {
-  struct InitRequest {
-    fuse_in_header header;
-    fuse_init_in arguments;
-  };
   const ssize_t length = read(descriptor, buffer, buffer_bytes);
-  const auto& request = *static_cast<const InitRequest*>(buffer);
-  if (length >= static_cast<ssize_t>(sizeof(fuse_in_header)) &&
-      request.header.opcode == FUSE_INIT) {
-    is_enabled = length >= static_cast<ssize_t>(sizeof(InitRequest)) &&
-                 (request.arguments.flags2 & kAllowMmapFlag) != 0;
-    init_request_id = request.header.unique;
+  const auto& header = *static_cast<const fuse_in_header*>(buffer);
+  if (length >= static_cast<ssize_t>(sizeof(header)) && header.opcode == FUSE_INIT) {
+    init_request_id = header.unique;
   }
   return length;
 }
@@ -41,11 +29,7 @@ ssize_t write_reply(int descriptor, iovec* pieces, int piece_count, void* /*user
     return writev(descriptor, pieces, piece_count);
   }
   fuse_init_out reply = *static_cast<const fuse_init_out*>(pieces[1].iov_base);
-  reply.flags |= FUSE_PARALLEL_DIROPS;
-  if (is_enabled) {
-    reply.flags |= FUSE_INIT_EXT;
-    reply.flags2 |= kAllowMmapFlag;
-  }
+  reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
   init_request_id = 0;
   const std::array<iovec, 2> changed_pieces = {pieces[0], {&reply, sizeof(reply)}};
   return writev(descriptor, changed_pieces.data(), changed_pieces.size());
@@ -53,11 +37,9 @@ ssize_t write_reply(int descriptor, iovec* pieces, int piece_count, void* /*user
 
 }  // namespace
 
-bool request_direct_io_mappings(fuse_session& session) {
+bool add_init_flags(fuse_session& session) {
   const fuse_custom_io functions = {.writev = write_reply, .read = read_request};
   return fuse_session_custom_io(&session, &functions, fuse_session_fd(&session)) == 0;
 }
-
-bool are_direct_io_mappings_enabled() { return is_enabled; }
 
 }  // namespace minitx::mount

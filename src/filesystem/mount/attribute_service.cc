@@ -1,0 +1,115 @@
+#include "mount/attribute_service.h"
+
+#include <unistd.h>
+
+#include "mount/permissions.h"
+
+namespace minitx::mount {
+namespace {
+
+// Returns the attributes of an inode that another mount has freed just after `changes`.
+fs::Attributes make_freed_attributes(fs::Attributes attributes,
+                                     const fs::AttributeChanges& changes = {}) {
+  const uint32_t permissions = changes.permissions.value_or(attributes.mode) & ALLPERMS;
+  attributes.mode = (attributes.mode & S_IFMT) | permissions;
+  attributes.user_id = changes.user_id.value_or(attributes.user_id);
+  attributes.group_id = changes.group_id.value_or(attributes.group_id);
+  attributes.size = changes.size.value_or(attributes.size);
+  attributes.access_time = changes.access_time.value_or(attributes.access_time);
+  attributes.modification_time = changes.modification_time.value_or(attributes.modification_time);
+  attributes.link_count = 0;
+  return attributes;
+}
+
+fs::UpdateOptions make_update_options(const Caller& caller, const KernelInode& kernel,
+                                      const AttributeUpdate& update) {
+  const fs::AttributeChanges& changes = update.changes;
+  fs::UpdateOptions options;
+  if (changes.size) options = make_content_update_options(caller);
+  const bool changes_owner = changes.user_id || changes.group_id;
+  // With FUSE_HANDLE_KILLPRIV_V2, an empty request is what remains of a removal of set-id bits.
+  const bool is_empty = !changes_owner && !changes.permissions && !changes.size &&
+                        !changes.access_time && !changes.modification_time;
+  if (changes_owner || is_empty) options.clears_set_id_bits = true;
+  if (update.has_handle || is_empty) return options;
+  // The kernel has checked this call without a request for the attributes.
+  options.check_permission = [caller, checked = kernel.attributes,
+                              is_outdated = kernel.is_outdated(),
+                              allows_writers = changes.size || update.sets_current_times](
+                                 const fs::Attributes& current) -> std::optional<fs::Error> {
+    if ((!is_outdated && has_same_permissions(current, checked)) ||
+        is_owner_or_root(caller, current) ||
+        (allows_writers && is_access_certain(caller, current, W_OK))) {
+      return std::nullopt;
+    }
+    return fs::make_errno(EPERM, "the permissions have changed: user_id={} owner_id={} mode={:#o}",
+                          caller.user_id, current.user_id, current.mode);
+  };
+  return options;
+}
+
+}  // namespace
+
+Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, AttributeUse use) {
+  const NodePointer node = context_.nodes.get_node(node_id);
+  const fs::InodeId inode = node->get_inode_id();
+  if (use == AttributeUse::kSeek) node->kernel.record_locked_request();
+  // Every path through a directory needs its attributes, also if it avoids the abandoned name.
+  if (!node->is_directory())
+    co_await context_.requests.wait_for_abandoned_updates(inode.generation);
+  const auto found = co_await context_.file_system.get_attributes(inode).capture();
+  if (!found.ok() && !context_.is_removal_race(found.error())) co_return found.error();
+  const Observation observed = request.make_observation(
+      found.ok() ? *found : make_freed_attributes(node->inode->attributes));
+  if (use == AttributeUse::kStat) {
+    co_await cache_.apply_attributes(node, observed);
+  } else {
+    co_await cache_.apply_size(request, node, observed, /*holds_lock=*/use == AttributeUse::kSeek);
+  }
+  request.send_reply(cache_.make_attributes_reply(*node));
+  co_return kDone;
+}
+
+Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
+                                        AttributeUpdate update) {
+  const NodePointer node = context_.nodes.get_node(node_id);
+  const fs::InodeId inode = node->get_inode_id();
+  node->kernel.record_locked_request();
+  const fs::UpdateOptions options = make_update_options(request.get_caller(), node->kernel, update);
+  const bool may_be_cleanup = std::exchange(node->kernel.has_failed_write, false) &&
+                              update.has_handle && update.changes.size &&
+                              node->kernel.may_be_size(*update.changes.size);
+  co_await context_.requests.begin_update(request, inode);
+  const std::function<Task<fs::Attributes>()> make_task = [&] {
+    if (may_be_cleanup) return context_.file_system.get_attributes(inode);
+    return context_.library.set_attributes(inode, update.changes, options);
+  };
+  fs::Result<fs::Attributes> current = co_await context_.retry_while_text_busy(make_task).capture();
+  LockedReply reply;
+  // No mount frees an open file, so ESTALE then means that this mount has expired and lost it.
+  const bool is_open_file = node->is_regular_file() && node->handle_count > 0;
+  if (context_.is_removal_race(current.error()) && !is_open_file) {
+    current = make_freed_attributes(node->inode->attributes, update.changes);
+  } else if (current.error().number == EPERM) {
+    current = co_await context_.file_system.get_attributes(inode).capture();
+    reply.message = StatusReply{ESTALE};
+  }
+  if (!current.ok()) co_return current.error();
+  if (may_be_cleanup && current->size != update.changes.size) reply.message = StatusReply{ESTALE};
+  co_return co_await cache_.reply_under_lock(request, node, request.make_observation(*current),
+                                             reply);
+}
+
+Task<> AttributeService::read_link(Request& request, FuseNodeId node_id) {
+  request.send_reply(LinkTargetReply{context_.nodes.get_node(node_id)->inode->link_target});
+  co_return kDone;
+}
+
+Task<> AttributeService::get_usage(Request& request) {
+  co_await references_.wait_for_freed_space();
+  const fs::Usage usage = co_await context_.file_system.get_usage();
+  request.send_reply(usage);
+  co_return kDone;
+}
+
+}  // namespace minitx::mount

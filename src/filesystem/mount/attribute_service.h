@@ -1,0 +1,37 @@
+// Serves the requests that read and change the attributes of inodes and of the file system.
+#pragma once
+
+#include "mount/context.h"
+#include "mount/inode_references.h"
+#include "mount/kernel_cache.h"
+
+namespace minitx::mount {
+
+// The system call of a FUSE_GETATTR request. All but the first use the kernel's size.
+enum class AttributeUse : uint8_t { kStat, kSeek, kSeekOrCachedRead };
+
+struct AttributeUpdate {
+  fs::AttributeChanges changes;
+  // The call is ftruncate, whose descriptor is its permission.
+  bool has_handle = false;
+  // The call sets both times to the current time, which any writer may do.
+  bool sets_current_times = false;
+};
+
+class AttributeService {
+ public:
+  AttributeService(Context& context, KernelCache& cache, InodeReferences& references)
+      : context_(context), cache_(cache), references_(references) {}
+
+  Task<> get_attributes(Request& request, FuseNodeId node_id, AttributeUse use);
+  Task<> set_attributes(Request& request, FuseNodeId node_id, AttributeUpdate update);
+  Task<> read_link(Request& request, FuseNodeId node_id);
+  Task<> get_usage(Request& request);
+
+ private:
+  Context& context_;
+  KernelCache& cache_;
+  InodeReferences& references_;
+};
+
+}  // namespace minitx::mount

@@ -1,0 +1,51 @@
+#include "mount/directory_service.h"
+
+namespace minitx::mount {
+namespace {
+
+// The offsets 1 and 2 follow "." and "..". Each further one is a cursor of the library plus 2.
+constexpr uint64_t kDotEntryCount = 2;
+
+}  // namespace
+
+Task<> DirectoryService::open_directory(Request& request, FuseNodeId node_id) {
+  const NodePointer& node = context_.nodes.get_node(node_id);
+  if (request.send_reply(OpenReply{++last_handle_id_})) {
+    listings_[last_handle_id_] = std::make_shared<Listing>(Listing{node});
+    ++node->handle_count;
+  }
+  co_return kDone;
+}
+
+Task<> DirectoryService::read_directory(Request& request, HandleId handle_id, uint64_t offset,
+                                        size_t max_bytes) {
+  const std::shared_ptr<Listing> listing = listings_.at(handle_id);
+  const fs::InodeId inode = listing->node->get_inode_id();
+  const uint64_t cursor = std::max(offset, kDotEntryCount) - kDotEntryCount;
+  if (offset == 0 || listing->entries.empty() || cursor < listing->first_cursor ||
+      cursor >= listing->entries.back().next_cursor) {
+    co_await context_.requests.wait_for_abandoned_updates(inode.generation);
+    listing->entries =
+        co_await context_.run_in_directory(context_.file_system.read_directory(inode, cursor));
+    listing->first_cursor = cursor;
+  }
+  DirectoryReply reply = {.max_bytes = max_bytes};
+  // The kernel gets only the number and the type of an inode.
+  const fs::InodeId parent = {listing->node->inode->attributes.parent_number, inode.generation};
+  if (offset < 1) reply.entries.push_back({".", inode, 1});
+  if (offset < 2) reply.entries.push_back({"..", parent, 2});
+  for (const fs::DirectoryEntry& entry : listing->entries) {
+    if (entry.next_cursor <= cursor) continue;
+    reply.entries.push_back({entry.name, entry.inode, entry.next_cursor + kDotEntryCount});
+  }
+  request.send_reply(std::move(reply));
+  co_return kDone;
+}
+
+Task<> DirectoryService::release_directory(Request& request, HandleId handle_id) {
+  --listings_.extract(handle_id).mapped()->node->handle_count;
+  request.send_success();
+  co_return kDone;
+}
+
+}  // namespace minitx::mount

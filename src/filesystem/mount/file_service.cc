@@ -1,0 +1,217 @@
+#include "mount/file_service.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "mount/permissions.h"
+
+namespace minitx::mount {
+namespace {
+
+// The kernel's __FMODE_EXEC, among the flags of the open that execve makes.
+constexpr int kExecuteFlag = 0x20;
+constexpr uint32_t kWritePermissionBits = S_IWUSR | S_IWGRP | S_IWOTH;
+constexpr Duration kRefreshInterval = std::chrono::milliseconds(500);
+
+fs::OpenAccess get_open_access(int open_flags) {
+  if ((open_flags & kExecuteFlag) != 0) return fs::OpenAccess::kExecute;
+  return (open_flags & O_ACCMODE) == O_RDONLY ? fs::OpenAccess::kRead : fs::OpenAccess::kWrite;
+}
+
+}  // namespace
+
+OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::OpenAccess access) {
+  const Handle& handle =
+      handles_[++last_handle_id_] = {.node = node,
+                                     .access = access,
+                                     .is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
+                                     .is_writable = (open_flags & O_ACCMODE) != O_RDONLY};
+  ++node->handle_count;
+  if (handle.is_readable) ++node->readable_handle_count;
+  if (handle.is_writable) ++node->writable_handle_count;
+  if (node->lookup_count > 0) node->inode->watched_node_ids.insert(node->id);
+  const bool is_cached =
+      !handle.is_writable && (context_.options.uses_page_cache ||
+                              (node->inode->attributes.mode & kWritePermissionBits) == 0);
+  if (is_cached) cached_handle_ids_.insert(last_handle_id_);
+  // mmap sends no request, so the mount cannot log the failure itself.
+  if (!is_cached && handle.is_readable && !std::exchange(has_logged_mapping_limit_, true)) {
+    spdlog::info(
+        "mmap with MAP_SHARED fails with ENODEV on this mount, because stores through a mapping "
+        "could be lost; it works for a descriptor with O_RDONLY if the file has no write "
+        "permission "
+        "bit or the mount has --page-cache");
+  }
+  return {.handle_id = last_handle_id_, .is_direct = !is_cached, .keeps_pages = true};
+}
+
+void FileService::remove_handle(HandleId handle_id) {
+  const Handle handle = std::move(handles_.extract(handle_id).mapped());
+  Node& node = *handle.node;
+  cached_handle_ids_.erase(handle_id);
+  if (handle.is_readable) --node.readable_handle_count;
+  if (handle.is_writable) --node.writable_handle_count;
+  if (--node.handle_count == 0 && !node.kernel.has_unexpired_attributes) {
+    node.inode->watched_node_ids.erase(node.id);
+  }
+  const auto close_file = [](Task<> unlock, Task<> close) -> Task<> {
+    (void)co_await unlock.capture();
+    co_return co_await close;
+  };
+  references_.start_release(
+      close_file(locks_.release_handle_locks(node.get_inode_id(), handle_id),
+                 context_.library.close_inode(node.get_inode_id(), handle.access)));
+}
+
+Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_flags) {
+  const NodePointer node = context_.nodes.get_node(node_id);
+  const fs::InodeId inode = node->get_inode_id();
+  co_await context_.requests.wait_for_abandoned_updates(inode.generation);
+  fs::OpenOptions options = {.access = get_open_access(open_flags)};
+  if (node->is_name_cached && context_.nodes.get_nodes().contains(node->name.parent_id)) {
+    options.expected_name = {context_.nodes.get_node(node->name.parent_id)->get_inode_id(),
+                             node->name.name};
+  }
+  const std::function<Task<fs::Attributes>()> make_task = [&] {
+    return context_.library.open_inode(inode, options);
+  };
+  const auto opened = co_await context_.retry_while_text_busy(make_task).capture();
+  open_retries_.release_inode(inode);
+  if (opened.error().number == ESTALE) open_retries_.expect_retry(node->name);
+  if (!opened.ok()) co_return opened.error();
+  const fs::Result<> applied =
+      co_await cache_.apply_attributes(node, request.make_observation(*opened)).capture();
+  if (!applied.ok() || node->is_retired) {
+    references_.start_close(inode, options.access);
+    if (!applied.ok()) co_return applied.error();
+    co_return fs::make_errno(ESTALE, "the kernel has old attributes of inode_number={}",
+                             inode.number);
+  }
+  const OpenReply reply = add_handle(node, open_flags, options.access);
+  if (!request.send_reply(reply)) remove_handle(reply.handle_id);
+  co_return kDone;
+}
+
+Task<> FileService::read_file(Request& request, FuseNodeId node_id, uint64_t offset, size_t length,
+                              bool fills_pages) {
+  const NodePointer node = context_.nodes.get_node(node_id);
+  if (fills_pages) {
+    // The error of a page fault is SIGBUS, which a handled signal must not cause.
+    request.ignore_interrupts();
+    Bytes data = co_await cache_.read_pages(node, offset, length);
+    request.send_reply(std::move(data));
+    co_return kDone;
+  }
+  co_await context_.requests.wait_for_abandoned_updates(node->get_inode_id().generation);
+  fs::ReadResult result = co_await context_.library.read(node->get_inode_id(), offset, length);
+  co_await cache_.apply_attributes(node, request.make_observation(result.attributes));
+  request.send_reply(std::move(result.data));
+  co_return kDone;
+}
+
+fs::WriteMode FileService::select_write_mode(const Handle& handle, uint64_t offset,
+                                             int open_flags) {
+  const bool may_be_size = handle.node->kernel.may_be_size(offset);
+  // With RWF_APPEND, the offset is the kernel's size, and another mount may have written there.
+  if ((open_flags & O_APPEND) == 0) {
+    return may_be_size ? fs::WriteMode::kNoOverwrite : fs::WriteMode::kOverwrite;
+  }
+  // Only RWF_NOAPPEND gives any other offset.
+  return may_be_size || offset == handle.append_end_offset ? fs::WriteMode::kAppend
+                                                           : fs::WriteMode::kOverwrite;
+}
+
+Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t offset, Bytes data,
+                               int open_flags) {
+  const NodePointer node = handles_.at(handle_id).node;
+  const fs::InodeId inode = node->get_inode_id();
+  const size_t length = data.size();
+  node->kernel.record_locked_request();
+  Handle& handle = handles_.at(handle_id);
+  const fs::WriteMode mode = select_write_mode(handle, offset, open_flags);
+  const bool may_continue = mode == fs::WriteMode::kAppend;
+  handle.append_end_offset = may_continue ? std::optional(offset + length) : std::nullopt;
+  node->kernel.has_failed_write = true;
+  co_await context_.requests.begin_update(request, inode);
+  const fs::UpdateOptions options = make_content_update_options(request.get_caller());
+  const fs::WriteResult result =
+      co_await context_.library.write(inode, offset, std::move(data), mode, options);
+  // After a refusal the kernel has the current size, so a repetition of the call succeeds.
+  const LockedReply reply = result.is_refused ? LockedReply{StatusReply{ESTALE}}
+                                              : LockedReply{WriteReply{length}, offset + length};
+  co_return co_await cache_.reply_under_lock(request, node,
+                                             request.make_observation(result.attributes), reply);
+}
+
+Task<> FileService::allocate_bytes(Request& request, FuseNodeId node_id, int mode, uint64_t offset,
+                                   uint64_t length) {
+  if (mode != 0) co_return fs::make_errno(EOPNOTSUPP, "unsupported fallocate mode={}", mode);
+  const NodePointer node = context_.nodes.get_node(node_id);
+  const fs::InodeId inode = node->get_inode_id();
+  node->kernel.record_locked_request();
+  co_await context_.requests.begin_update(request, inode);
+  const fs::UpdateOptions options = make_content_update_options(request.get_caller());
+  const LockedReply reply = {StatusReply(), offset + length};
+  fs::Attributes attributes = node->inode->attributes;
+  for (; offset < reply.end_offset; offset += fs::kMaxTransferBytes) {
+    const uint64_t step_bytes =
+        std::min<uint64_t>(reply.end_offset - offset, fs::kMaxTransferBytes);
+    attributes = co_await context_.library.allocate_bytes(inode, offset, step_bytes, options);
+    request.restart_timeout();
+  }
+  co_return co_await cache_.reply_under_lock(request, node, request.make_observation(attributes),
+                                             reply);
+}
+
+Task<> FileService::sync_inode(Request& request, FuseNodeId node_id) {
+  const fs::InodeId inode = context_.nodes.get_node(node_id)->get_inode_id();
+  co_await context_.requests.wait_for_abandoned_updates(inode.generation);
+  // The read waits for the early acknowledgments that library clients got for this inode.
+  const auto attributes = co_await context_.file_system.get_attributes(inode).capture();
+  if (!attributes.ok() && attributes.error().number != ESTALE) co_return attributes.error();
+  if (!attributes.ok() && inode.get_type() == S_IFREG) {
+    co_return fs::make_errno(EIO, "fsync fails: {}", attributes.error().message);
+  }
+  request.send_success();
+  co_return kDone;
+}
+
+Task<> FileService::flush_file(Request& request, HandleId handle_id, uint64_t owner_id) {
+  const NodePointer node = handles_.at(handle_id).node;
+  co_await locks_.release_process_locks(node->get_inode_id(), handle_id, owner_id);
+  // A reload in the background uses the mount, and would make an umount after this close fail.
+  co_await cache_.reload_attributes(node);
+  request.send_success();
+  co_return kDone;
+}
+
+Task<> FileService::release_file(Request& request, HandleId handle_id) {
+  request.send_success();
+  remove_handle(handle_id);
+  co_return kDone;
+}
+
+Task<> FileService::refresh_file(NodePointer node) {
+  const Clock::Time start_time = context_.clock.get_time();
+  const auto current =
+      co_await context_.library.get_unfenced_attributes(node->get_inode_id()).capture();
+  if (current.ok() && node->handle_count > 0) {
+    const Observation observed = {*current, start_time};
+    (void)co_await cache_.apply_attributes(node, observed).capture();
+  }
+  refreshed_node_ids_.erase(node->id);
+  co_return kDone;
+}
+
+void FileService::refresh_mappable_files() {
+  if (context_.clock.get_time() < next_refresh_time_) return;
+  next_refresh_time_ = context_.clock.get_time() + kRefreshInterval;
+  for (const HandleId handle_id : cached_handle_ids_) {
+    const NodePointer& node = handles_.at(handle_id).node;
+    if (node->kernel.page_version && refreshed_node_ids_.insert(node->id).second) {
+      context_.requests.start_background_task(refresh_file(node));
+    }
+  }
+}
+
+}  // namespace minitx::mount

@@ -1,0 +1,75 @@
+// Serves the requests about open regular files.
+//
+// Every writable handle is direct, so no page can become dirty, and each accepted byte is durable
+// before the reply. journal/mount-without-dirty-pages.md has the reasons.
+#pragma once
+
+#include "mount/context.h"
+#include "mount/inode_references.h"
+#include "mount/kernel_cache.h"
+#include "mount/lock_service.h"
+#include "mount/open_retries.h"
+
+namespace minitx::mount {
+
+class FileService {
+ public:
+  FileService(Context& context, KernelCache& cache, InodeReferences& references,
+              OpenRetries& open_retries, LockService& locks)
+      : context_(context),
+        cache_(cache),
+        references_(references),
+        open_retries_(open_retries),
+        locks_(locks) {}
+
+  Task<> open_file(Request& request, FuseNodeId node_id, int open_flags);
+  Task<> read_file(Request& request, FuseNodeId node_id, uint64_t offset, size_t length,
+                   bool fills_pages);
+  // `open_flags` are the descriptor's. They lack the call's RWF_APPEND or RWF_NOAPPEND.
+  Task<> write_file(Request& request, HandleId handle_id, uint64_t offset, Bytes data,
+                    int open_flags);
+  Task<> allocate_bytes(Request& request, FuseNodeId node_id, int mode, uint64_t offset,
+                        uint64_t length);
+  // Serves files and directories.
+  Task<> sync_inode(Request& request, FuseNodeId node_id);
+  // Each close of a descriptor sends this request.
+  Task<> flush_file(Request& request, HandleId handle_id, uint64_t owner_id);
+  Task<> release_file(Request& request, HandleId handle_id);
+
+  // Takes over one open of the inode with `access`.
+  OpenReply add_handle(const NodePointer& node, int open_flags, fs::OpenAccess access);
+  void remove_handle(HandleId handle_id);
+  bool is_cached(HandleId handle_id) const { return cached_handle_ids_.contains(handle_id); }
+
+  // Call periodically. An access to a shared mapping sends no request, so its file is polled.
+  void refresh_mappable_files();
+
+ private:
+  struct Handle {
+    NodePointer node;
+    fs::OpenAccess access = fs::OpenAccess::kRead;
+    bool is_readable = false;
+    bool is_writable = false;
+    // The end of the last request, if it appended. The next part of a split call starts there.
+    std::optional<uint64_t> append_end_offset;
+  };
+
+  static fs::WriteMode select_write_mode(const Handle& handle, uint64_t offset, int open_flags);
+  Task<> refresh_file(NodePointer node);
+
+  Context& context_;
+  KernelCache& cache_;
+  InodeReferences& references_;
+  OpenRetries& open_retries_;
+  LockService& locks_;
+  absl::flat_hash_map<HandleId, Handle> handles_;
+  HandleId last_handle_id_ = 0;
+  // The handles that are not direct.
+  absl::flat_hash_set<HandleId> cached_handle_ids_;
+  // The nodes for which refresh_file is running.
+  absl::flat_hash_set<FuseNodeId> refreshed_node_ids_;
+  Clock::Time next_refresh_time_;
+  bool has_logged_mapping_limit_ = false;
+};
+
+}  // namespace minitx::mount

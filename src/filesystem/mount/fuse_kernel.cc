@@ -1,0 +1,168 @@
+#include "mount/fuse_kernel.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+#include "fs/mount_interface.h"
+#include "mount/fuse_replies.h"
+
+namespace minitx::mount {
+namespace {
+
+// A helper that takes longer probably waits for a lock of the request that awaits it.
+constexpr Duration kHelperTimeout = std::chrono::seconds(2);
+constexpr Duration kDirectoryLockTimeout = std::chrono::milliseconds(100);
+
+// FUSE_NOTIFY_STORE extends the file to the end of its data before it copies the data, and ignores
+// a length of 0. The buffer is unreadable, so the call stores no byte and ends with EFAULT.
+void send_size_notification(int descriptor, FuseNodeId node_id, uint64_t size) {
+  struct Notification {
+    fuse_out_header header;
+    fuse_notify_store_out arguments;
+  } notification = {{.len = sizeof(Notification) + 1, .error = FUSE_NOTIFY_STORE},
+                    {.nodeid = node_id, .offset = size - 1, .size = 1}};
+  const std::array<iovec, 2> pieces = {{{&notification, sizeof(notification)}, {nullptr, 1}}};
+  std::ignore = writev(descriptor, pieces.data(), pieces.size());
+}
+
+// A job's thread, its timer and the awaiting coroutine share this state.
+struct JobState {
+  void resume_waiter(bool job_result) {
+    if (!waiter) return;
+    result = job_result;
+    std::exchange(waiter, {}).resume();
+  }
+
+  std::atomic<bool> may_deadlock = true;
+  std::coroutine_handle<> waiter;
+  bool result = false;
+};
+
+}  // namespace
+
+Status FuseKernel::attach_session(fuse_session& session, MountLocation location) {
+  session_ = &session;
+  location_ = std::move(location);
+  return threads_.add_thread();
+}
+
+bool FuseKernel::is_helper_request(fuse_req_t request) const {
+  return has_jobs() && tgkill(getpid(), fuse_req_ctx(request)->pid, 0) == 0;
+}
+
+bool FuseKernel::send_reply(RequestId request_id, const Reply& reply) {
+  return send_fuse_reply(static_cast<fuse_req_t>(request_id), reply);
+}
+
+bool FuseKernel::is_interrupted(RequestId request_id) const {
+  return fuse_req_interrupted(static_cast<fuse_req_t>(request_id)) != 0;
+}
+
+void FuseKernel::expire_attributes(FuseNodeId node_id) {
+  // With a negative offset, the call leaves the pages alone and does not block.
+  fuse_lowlevel_notify_inval_inode(session_, node_id, -1, 0);
+}
+
+Task<bool> FuseKernel::run_job(Job job, std::optional<Duration> timeout) {
+  struct Awaiter : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> waiter) { state.waiter = waiter; }
+    JobState& state;
+  };
+  if (is_stopped_) co_return false;
+  const auto state = std::make_shared<JobState>();
+  ++job_count_;
+  threads_.start_job([this, state, job = std::move(job)] {
+    client_.schedule_callback(Duration::zero(), [this, state, result = job(state->may_deadlock)] {
+      --job_count_;
+      state->resume_waiter(result);
+    });
+  });
+  if (timeout) {
+    client_.schedule_callback(*timeout, [state] {
+      if (state->may_deadlock) state->resume_waiter(false);
+    });
+  }
+  co_await Awaiter{{}, *state};
+  co_return state->result;
+}
+
+Task<bool> FuseKernel::run_helper(NodeLocation location, Action action, Duration timeout) {
+  return run_job([this, location = std::move(location),
+                  action](std::atomic<bool>&) { return run_on_node(location_, location, action); },
+                 timeout);
+}
+
+Task<> FuseKernel::run_notification(std::function<void()> notify) {
+  const Job job = [&notify](std::atomic<bool>&) {
+    notify();
+    return true;
+  };
+  const bool is_sent = co_await run_job(job, std::nullopt);
+  if (!is_sent) co_return fs::make_errno(ENOTCONN, "the mount is stopping");
+  co_return kDone;
+}
+
+Task<> FuseKernel::correct_pages(NodeLocation location, Action action,
+                                 std::function<void()> notify) {
+  if (!location.has_readers) {
+    notify();
+    co_return kDone;
+  }
+  const Job job = [this, location, action](std::atomic<bool>& may_deadlock) {
+    return run_on_node(location_, location, [&](int descriptor) {
+      may_deadlock = false;
+      return action(descriptor);
+    });
+  };
+  const bool is_corrected = co_await run_job(job, kHelperTimeout);
+  if (!is_corrected) co_await run_notification(notify);
+  co_return kDone;
+}
+
+Task<> FuseKernel::invalidate_pages(NodeLocation location) {
+  const FuseNodeId id = location.id;
+  return correct_pages(std::move(location), drop_pages,
+                       [this, id] { fuse_lowlevel_notify_inval_inode(session_, id, 0, 0); });
+}
+
+Task<> FuseKernel::raise_size(NodeLocation location, uint64_t size) {
+  const FuseNodeId id = location.id;
+  return correct_pages(std::move(location), stat_until_applied, [this, id, size] {
+    send_size_notification(fuse_session_fd(session_), id, size);
+  });
+}
+
+Task<bool> FuseKernel::fetch_attributes(NodeLocation location) {
+  return run_helper(std::move(location), stat_until_applied, kHelperTimeout);
+}
+
+Task<bool> FuseKernel::force_attributes(NodeLocation location) {
+  return run_helper(std::move(location), send_empty_setattr, kHelperTimeout);
+}
+
+Task<bool> FuseKernel::is_directory_unlocked(NodeLocation location) {
+  return run_helper(std::move(location), probe_directory_lock, kDirectoryLockTimeout);
+}
+
+Task<bool> FuseKernel::drop_unused_names() {
+  return run_job(
+      [this](std::atomic<bool>&) {
+        return run_on_node(location_, {.id = kRootNodeId}, shrink_dentry_cache);
+      },
+      std::nullopt);
+}
+
+Task<> FuseKernel::drop_names(std::vector<Name> names) {
+  return run_notification([this, names = std::move(names)] {
+    for (const Name& name : names) {
+      fuse_lowlevel_notify_inval_entry(session_, name.parent_id, name.name.c_str(),
+                                       name.name.size());
+    }
+  });
+}
+
+}  // namespace minitx::mount

@@ -1,0 +1,61 @@
+// The Kernel of a real mount. Each correction uses helper_calls.h, or a notification if that cannot
+// block or the node is unreachable.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+
+#include "minitx/client.h"
+#include "mount/helper_calls.h"
+#include "mount/kernel.h"
+#include "mount/notifier_pool.h"
+
+namespace minitx::mount {
+
+class FuseKernel final : public Kernel {
+ public:
+  explicit FuseKernel(Client& client) : client_(client) {}
+
+  // Call before the first request.
+  Status attach_session(fuse_session& session, MountLocation location);
+  // Makes further tasks fail. Requests must be served until !has_jobs().
+  void stop_jobs() { is_stopped_ = true; }
+  bool has_jobs() const { return job_count_ > 0; }
+  // Returns whether HelperService must answer the request.
+  bool is_helper_request(fuse_req_t request) const;
+
+  bool send_reply(RequestId request_id, const Reply& reply) override;
+  bool is_interrupted(RequestId request_id) const override;
+  void expire_attributes(FuseNodeId node_id) override;
+  Task<> invalidate_pages(NodeLocation location) override;
+  Task<> raise_size(NodeLocation location, uint64_t size) override;
+  Task<bool> fetch_attributes(NodeLocation location) override;
+  Task<bool> force_attributes(NodeLocation location) override;
+  Task<bool> is_directory_unlocked(NodeLocation location) override;
+  Task<bool> drop_unused_names() override;
+  Task<> drop_names(std::vector<Name> names) override;
+
+ private:
+  // A job clears its argument once it can no longer wait for a lock that its caller's request
+  // holds.
+  using Job = std::function<bool(std::atomic<bool>& may_deadlock)>;
+  using Action = bool (*)(int descriptor);
+
+  // Runs `job` on another thread, and returns its result. If the job may still deadlock after
+  // `timeout`, this returns false, and the job goes on.
+  Task<bool> run_job(Job job, std::optional<Duration> timeout);
+  Task<bool> run_helper(NodeLocation location, Action action, Duration timeout);
+  // Runs `action`, which waits only for page fills, or else `notify`.
+  Task<> correct_pages(NodeLocation location, Action action, std::function<void()> notify);
+  Task<> run_notification(std::function<void()> notify);
+
+  Client& client_;
+  fuse_session* session_ = nullptr;
+  MountLocation location_;
+  uint32_t job_count_ = 0;
+  bool is_stopped_ = false;
+  NotifierPool threads_;
+};
+
+}  // namespace minitx::mount

@@ -1,0 +1,118 @@
+#include "mount/helper_calls.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <array>
+#include <system_error>
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "mount/helper_service.h"
+
+namespace minitx::mount {
+namespace {
+
+constexpr int kMaxFetchCount = 4;
+
+// A `struct file_handle` of the type FILEID_INO64_GEN.
+using FileHandle = std::array<uint32_t, 5>;
+
+FileHandle make_file_handle(FuseNodeId node_id) {
+  constexpr uint32_t kHandleType = 0x81;
+  constexpr uint32_t kGeneration = 0;
+  return {3 * sizeof(uint32_t), kHandleType, static_cast<uint32_t>(node_id >> 32),
+          static_cast<uint32_t>(node_id), kGeneration};
+}
+
+file_handle* view_file_handle(FileHandle& handle) {
+  return reinterpret_cast<file_handle*>(handle.data());
+}
+
+bool read_attributes(int descriptor, int sync_flag, struct statx& values) {
+  return statx(descriptor, "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &values) == 0;
+}
+
+// Another file system can cover a path, and a rename can change it.
+bool refers_to_node(const FileDescriptor& file, dev_t device_number, FuseNodeId node_id) {
+  struct statx values = {};
+  FileHandle handle = make_file_handle(0);
+  int mount_id = 0;
+  return file.is_open() && read_attributes(file.get(), AT_STATX_DONT_SYNC, values) &&
+         makedev(values.stx_dev_major, values.stx_dev_minor) == device_number &&
+         name_to_handle_at(file.get(), "", view_file_handle(handle), &mount_id, AT_EMPTY_PATH) ==
+             0 &&
+         handle == make_file_handle(node_id);
+}
+
+FileDescriptor open_node(const MountLocation& mount, const NodeLocation& node) {
+  FileDescriptor root(open(mount.mount_point.c_str(), O_PATH));
+  if (!refers_to_node(root, mount.device_number, kRootNodeId)) return {};
+  if (node.id == kRootNodeId) return root;
+  // A handle also reaches a node without a name, but it needs CAP_DAC_READ_SEARCH.
+  const FileDescriptor open_root(openat(root.get(), ".", O_RDONLY | O_DIRECTORY));
+  FileHandle handle = make_file_handle(node.id);
+  FileDescriptor file(open_by_handle_at(open_root.get(), view_file_handle(handle), O_PATH));
+  if (file.is_open() || errno == ESTALE) return file;
+  file = FileDescriptor(openat(root.get(), node.path.c_str(), O_PATH | O_NOFOLLOW));
+  return refers_to_node(file, mount.device_number, node.id) ? std::move(file) : FileDescriptor();
+}
+
+}  // namespace
+
+bool run_on_node(const MountLocation& mount, const NodeLocation& node,
+                 const std::function<bool(int descriptor)>& action) {
+  bool is_successful = false;
+  try {
+    std::thread([&] {
+      if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
+      const FileDescriptor file = open_node(mount, node);
+      is_successful = file.is_open() && action(file.get());
+    }).join();
+  } catch (const std::system_error&) {
+    return false;
+  }
+  return is_successful;
+}
+
+bool stat_until_applied(int descriptor) {
+  for (int count = 0; count < kMaxFetchCount; ++count) {
+    struct statx reported = {};
+    struct statx cached = {};
+    if (!read_attributes(descriptor, AT_STATX_FORCE_SYNC, reported) ||
+        !read_attributes(descriptor, AT_STATX_DONT_SYNC, cached)) {
+      return false;
+    }
+    if (cached.stx_mode == reported.stx_mode && cached.stx_uid == reported.stx_uid &&
+        cached.stx_gid == reported.stx_gid && cached.stx_size == reported.stx_size) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool drop_pages(int descriptor) {
+  const std::string path = "/proc/thread-self/fd/" + std::to_string(descriptor);
+  return FileDescriptor(open(path.c_str(), O_RDONLY | O_NONBLOCK)).is_open();
+}
+
+bool send_empty_setattr(int descriptor) {
+  return fchownat(descriptor, "", -1, -1, AT_EMPTY_PATH) == 0;
+}
+
+bool probe_directory_lock(int descriptor) {
+  const std::string name(fs::kMaxNameBytes + 1, '-');
+  struct stat values = {};
+  return fstatat(descriptor, name.c_str(), &values, 0) != 0 &&
+         errno == HelperService::kProbeErrorNumber;
+}
+
+bool shrink_dentry_cache(int root_descriptor) {
+  const FileDescriptor context(fspick(root_descriptor, "", FSPICK_EMPTY_PATH));
+  return fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0) == 0;
+}
+
+}  // namespace minitx::mount

@@ -1,0 +1,39 @@
+// The system calls that the mount makes on its own file system, to correct the kernel's caches.
+//
+// A notification could do some of this. But a thread that waits for a page inside a notification
+// keeps /dev/fuse open after the process is killed, and every user of the mount would then hang.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <string>
+
+#include "mount/kernel.h"
+
+namespace minitx::mount {
+
+struct MountLocation {
+  std::string mount_point;
+  dev_t device_number = 0;
+};
+
+// Opens the node with O_PATH, and passes the descriptor to `action`, on a new thread that has no
+// other descriptor. Returns false if that fails. It blocks until the mount has served the requests.
+bool run_on_node(const MountLocation& mount, const NodeLocation& node,
+                 const std::function<bool(int descriptor)>& action);
+
+// These are actions for run_on_node.
+
+// Requests the attributes until the kernel has applied a reply.
+bool stat_until_applied(int descriptor);
+// Opens the file. The reply to a helper lacks FOPEN_KEEP_CACHE.
+bool drop_pages(int descriptor);
+// Sends FUSE_SETATTR without a change.
+bool send_empty_setattr(int descriptor);
+// Looks up a name that is never cached, which needs a shared lock of the directory.
+bool probe_directory_lock(int descriptor);
+// Remounts the file system with unchanged options, which drops its unused dentries.
+bool shrink_dentry_cache(int root_descriptor);
+
+}  // namespace minitx::mount

@@ -1,0 +1,45 @@
+// Answers the requests that the mount's own threads cause for the tasks of Kernel. Other requests
+// wait for those tasks, so these answers come from the node table, at once and with no timeout.
+#pragma once
+
+#include "mount/context.h"
+
+namespace minitx::mount {
+
+// No other service has a handle with this id.
+inline constexpr HandleId kHelperHandleId = 0;
+
+class HelperService {
+ public:
+  // The lookup of a name above fs::kMaxNameBytes fails with this error, which no other cause gives.
+  static constexpr int kProbeErrorNumber = EDOM;
+
+  explicit HelperService(Context& context) : nodes_(context.nodes) {}
+
+  Task<> look_up(Request& request, Name name) {
+    const NodePointer node = nodes_.find_node(name);
+    if (!node) {
+      const bool is_probe = name.name.size() > fs::kMaxNameBytes;
+      request.send_reply(StatusReply{is_probe ? kProbeErrorNumber : ENOENT});
+    } else if (request.send_reply(EntryReply{node->id, {node->kernel.attributes}})) {
+      ++node->lookup_count;
+    }
+    co_return kDone;
+  }
+
+  // `is_forced` is true for FUSE_SETATTR, which changes nothing.
+  Task<> get_attributes(Request& request, FuseNodeId node_id, bool is_forced) {
+    KernelInode& kernel = nodes_.get_node(node_id)->kernel;
+    if (is_forced) {
+      kernel.record_locked_request();
+      kernel.record_forced_reply();
+    }
+    request.send_reply(AttributesReply{kernel.attributes});
+    co_return kDone;
+  }
+
+ private:
+  NodeTable& nodes_;
+};
+
+}  // namespace minitx::mount

@@ -1,0 +1,69 @@
+// What the mount knows of the kernel's copy of one node's attributes and pages.
+//
+// The kernel applies the attributes of a reply after an unknown delay, and discards them if its
+// copy has changed since the request began. The exception is a "forced" reply, that to
+// FUSE_SETATTR: the kernel always applies it, and before it releases the inode lock.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "minitx/fs/types.h"
+
+namespace minitx::mount {
+
+struct KernelInode {
+  static constexpr uint64_t kNoOffset = UINT64_MAX;
+
+  // Returns whether the kernel may have a size or permissions that the file no longer has.
+  bool is_outdated() const { return applied_reply_count < correcting_reply_count; }
+  bool needs_reload() const { return applied_reply_count < requested_reply_count; }
+  bool has_unapplied_reply() const { return applied_reply_count < forced_reply_count; }
+  // Returns whether `offset` can be the size that the kernel has used for an append.
+  bool may_be_size(uint64_t offset) const { return min_size <= offset && offset <= max_size; }
+
+  void request_reload() { requested_reply_count = forced_reply_count + 1; }
+  void cancel_reload() { requested_reply_count = applied_reply_count; }
+  void mark_outdated() {
+    request_reload();
+    correcting_reply_count = requested_reply_count;
+  }
+  // Call at the arrival of a request that the kernel sends under the inode lock.
+  void record_locked_request() { applied_reply_count = forced_reply_count; }
+  void record_applied_reply(uint64_t count) {
+    applied_reply_count = std::max(applied_reply_count, count);
+  }
+  void record_forced_reply() {
+    ++forced_reply_count;
+    min_size = max_size = attributes.size;
+  }
+  // Call at any other reply under the inode lock. The next write uses no earlier size.
+  void record_locked_reply() {
+    if (is_outdated()) return;
+    min_size = attributes.size;
+    cancel_reload();
+  }
+
+  // Every reply for the node has these values.
+  fs::Attributes attributes;
+  // The bounds of the sizes that the kernel has had since it last released the inode lock.
+  uint64_t min_size = attributes.size;
+  uint64_t max_size = attributes.size;
+  // No cached page is older than this Attributes::data_version. It is empty if there is no page.
+  std::optional<uint64_t> page_version;
+  // The lowest end of the file in a page fill. The kernel pads that page with zeros.
+  uint64_t padding_offset = kNoOffset;
+  // The number of forced replies that were sent, and that the kernel has certainly applied.
+  uint64_t forced_reply_count = 0;
+  uint64_t applied_reply_count = 0;
+  // The values of `applied_reply_count` at which needs_reload and is_outdated become false.
+  uint64_t requested_reply_count = 0;
+  uint64_t correcting_reply_count = 0;
+  bool has_unexpired_attributes = false;
+  // The last update under the inode lock was a write that failed. If that was an asynchronous one,
+  // the kernel now truncates the file to its own size, which may lack another mount's appends.
+  bool has_failed_write = false;
+};
+
+}  // namespace minitx::mount

@@ -1,0 +1,144 @@
+#include "mount/lock_service.h"
+
+#include <absl/algorithm/container.h>
+
+namespace minitx::mount {
+
+HolderPointer LockService::find_holder(fs::InodeId inode, const LockOwner& owner) const {
+  const auto entry = holders_.find({inode.generation, owner});
+  return entry != holders_.end() ? entry->second : nullptr;
+}
+
+HolderPointer LockService::find_or_add_holder(fs::InodeId inode, const LockOwner& owner) {
+  HolderPointer& holder = holders_[{inode.generation, owner}];
+  if (!holder) {
+    holder = std::make_shared<LockHolder>(LockHolder{.id = ++last_holder_id_,
+                                                     .inode = inode,
+                                                     .owner = owner,
+                                                     .grant_time = context_.clock.get_time()});
+  }
+  return holder;
+}
+
+std::vector<HolderPointer> LockService::list_holders(fs::InodeId inode, HandleId handle_id) const {
+  std::vector<HolderPointer> holders;
+  for (auto entry = holders_.lower_bound({inode.generation, {}});
+       entry != holders_.end() && entry->first.first == inode.generation; ++entry) {
+    if (entry->second->handle_id == handle_id) holders.push_back(entry->second);
+  }
+  return holders;
+}
+
+Task<> LockService::get_lock(Request& request, FuseNodeId node_id, fs::FileLock lock) {
+  const fs::InodeId inode = context_.nodes.get_node(node_id)->get_inode_id();
+  const HolderPointer holder = find_holder(inode, {lock.kind, lock.owner});
+  lock.owner = holder ? holder->id : 0;
+  LockReply reply;
+  reply.conflict = co_await context_.file_system.find_conflicting_lock(inode, lock);
+  if (reply.conflict) {
+    co_await close_markers_.wait_for_closes(inode);
+    reply.conflict = co_await context_.file_system.find_conflicting_lock(inode, lock);
+  }
+  request.send_reply(reply);
+  co_return kDone;
+}
+
+Task<> LockService::prepare_lock_change(HolderPointer holder, fs::FileLock lock) {
+  // An abandoned unlock goes on, and must take effect before the holder's next request.
+  const fs::KeyedMutex::Guard guard = co_await holder_mutex_.acquire(holder->id);
+  // The call may release bytes, and their next owner has to see every change made under the lock.
+  co_await context_.requests.wait_for_abandoned_updates_since(holder->grant_time);
+  if (lock.mode != fs::LockMode::kUnlocked) co_return kDone;
+  lock.owner = holder->id;
+  co_await context_.file_system.set_lock(holder->inode, lock);
+  holder->reported_ranges = fs::apply_lock(holder->reported_ranges, lock);
+  co_return kDone;
+}
+
+Task<fs::Attributes> LockService::try_lock(fs::InodeId inode, fs::FileLock lock) {
+  const auto locked = co_await context_.library.acquire_lock(inode, lock).capture();
+  if (locked.ok()) co_return *locked;
+  if (locked.error().number != EAGAIN) co_return locked.error();
+  co_await close_markers_.wait_for_closes(inode);
+  co_return co_await context_.library.acquire_lock(inode, lock);
+}
+
+Task<> LockService::acquire_lock(Request& request, NodePointer node, HolderPointer holder,
+                                 fs::FileLock lock, bool waits) {
+  lock.owner = holder->id;
+  auto grant = waits ? waiter_.wait_for_lock(request, holder, lock) : try_lock(holder->inode, lock);
+  const fs::Attributes attributes = co_await grant;
+  co_await cache_.apply_attributes(node, request.make_observation(attributes));
+  if (holder->is_closed || !request.send_success()) co_return kDone;
+  if (holder->reported_ranges.empty()) holder->grant_time = context_.clock.get_time();
+  holder->reported_ranges = fs::apply_lock(holder->reported_ranges, lock);
+  co_return kDone;
+}
+
+Task<> LockService::undo_unreported_grants(HolderPointer holder) {
+  const fs::KeyedMutex::Guard guard = co_await holder_mutex_.acquire(holder->id);
+  while (holder->running_request_count == 0 && !context_.is_stopping) {
+    const std::optional<fs::FileLock> change = fs::find_excess_lock(
+        context_.library.get_granted_ranges(holder->get_key()), holder->reported_ranges);
+    if (!change) break;
+    const auto changed = co_await context_.file_system.set_lock(holder->inode, *change).capture();
+    if (!changed.ok() && !is_outage(changed.error())) break;
+  }
+  co_return kDone;
+}
+
+Task<> LockService::set_lock(Request& request, FuseNodeId node_id, HandleId handle_id,
+                             fs::FileLock lock, bool waits) {
+  const NodePointer node = context_.nodes.get_node(node_id);
+  const LockOwner owner = {lock.kind, lock.owner};
+  const HolderPointer previous_holder = find_holder(node->get_inode_id(), owner);
+  if (previous_holder) co_await prepare_lock_change(previous_holder, lock);
+  if (lock.mode == fs::LockMode::kUnlocked) request.send_success();
+  // This repeats if another thread of the owner has closed a descriptor of the file meanwhile.
+  while (!request.has_reply()) {
+    const HolderPointer holder = find_or_add_holder(node->get_inode_id(), owner);
+    holder->handle_id = handle_id;
+    ++holder->running_request_count;
+    const fs::Result<> acquired =
+        co_await acquire_lock(request, node, holder, lock, waits).capture();
+    --holder->running_request_count;
+    context_.requests.start_background_task(undo_unreported_grants(holder));
+    if (!acquired.ok()) co_return acquired.error();
+    if (holder->is_closed) co_await close_holder(holder);
+  }
+  co_return kDone;
+}
+
+// The holder ends at the call, and the result releases its locks.
+Task<> LockService::close_holder(HolderPointer holder) {
+  if (!std::exchange(holder->is_closed, true)) {
+    holders_.erase({holder->inode.generation, holder->owner});
+  }
+  holder->reported_ranges.clear();
+  const fs::FileLock unlock = {.kind = holder->owner.first};
+  return prepare_lock_change(std::move(holder), unlock);
+}
+
+Task<> LockService::release_process_locks(fs::InodeId inode, HandleId handle_id,
+                                          uint64_t owner_id) {
+  const HolderPointer holder = find_holder(inode, {fs::LockKind::kRange, owner_id});
+  if (holder) co_await close_holder(holder);
+  const bool has_locks = absl::c_any_of(list_holders(inode, handle_id), [](const auto& other) {
+    return !other->reported_ranges.empty();
+  });
+  if (has_locks) co_await close_markers_.add_marker(inode, handle_id);
+  co_return kDone;
+}
+
+Task<> LockService::release_handle_locks(fs::InodeId inode, HandleId handle_id) {
+  // All holders end before the first wait, because the kernel can now reuse their ids.
+  std::list<Task<>> unlocks;
+  for (const HolderPointer& holder : list_holders(inode, handle_id)) {
+    unlocks.push_back(close_holder(holder));
+  }
+  // An unlock that leaves no lock takes effect even if it fails.
+  for (Task<>& unlock : unlocks) (void)co_await unlock.capture();
+  co_return co_await close_markers_.remove_marker(handle_id);
+}
+
+}  // namespace minitx::mount

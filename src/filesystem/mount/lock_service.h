@@ -1,0 +1,53 @@
+// Serves the requests about the locks of regular files: flock, and the POSIX and OFD locks of
+// fcntl.
+#pragma once
+
+#include "mount/close_markers.h"
+#include "mount/context.h"
+#include "mount/kernel_cache.h"
+#include "mount/lock_holders.h"
+#include "mount/lock_waiter.h"
+
+namespace minitx::mount {
+
+class LockService {
+ public:
+  LockService(Context& context, KernelCache& cache) : context_(context), cache_(cache) {}
+
+  // In these two, `lock.owner` is the kernel's id.
+  Task<> get_lock(Request& request, FuseNodeId node_id, fs::FileLock lock);
+  Task<> set_lock(Request& request, FuseNodeId node_id, HandleId handle_id, fs::FileLock lock,
+                  bool waits);
+
+  // Call when the process with `owner_id` closes a descriptor. It releases that process's locks.
+  Task<> release_process_locks(fs::InodeId inode, HandleId handle_id, uint64_t owner_id);
+  // Call when the last descriptor of a handle is closed. It releases the flock and OFD locks.
+  Task<> release_handle_locks(fs::InodeId inode, HandleId handle_id);
+
+  // Call periodically.
+  void remove_expired_markers() { close_markers_.remove_expired_markers(); }
+
+ private:
+  // Returns null if the owner has no lock on the inode.
+  HolderPointer find_holder(fs::InodeId inode, const LockOwner& owner) const;
+  HolderPointer find_or_add_holder(fs::InodeId inode, const LockOwner& owner);
+  std::vector<HolderPointer> list_holders(fs::InodeId inode, HandleId handle_id) const;
+
+  // Precedes each change of a holder's locks. If `lock` is an unlock, this also applies it.
+  Task<> prepare_lock_change(HolderPointer holder, fs::FileLock lock);
+  Task<fs::Attributes> try_lock(fs::InodeId inode, fs::FileLock lock);
+  Task<> acquire_lock(Request& request, NodePointer node, HolderPointer holder, fs::FileLock lock,
+                      bool waits);
+  Task<> undo_unreported_grants(HolderPointer holder);
+  Task<> close_holder(HolderPointer holder);
+
+  Context& context_;
+  KernelCache& cache_;
+  LockHolders holders_;
+  uint64_t last_holder_id_ = 0;
+  fs::KeyedMutex holder_mutex_;  // By LockHolder::id.
+  LockWaiter waiter_ = {context_, holders_};
+  CloseMarkers close_markers_ = CloseMarkers(context_);
+};
+
+}  // namespace minitx::mount

@@ -1,0 +1,117 @@
+#include "mount/lookup_service.h"
+
+namespace minitx::mount {
+
+Task<NodePointer> LookupService::add_node(Name name, Observation observed) {
+  co_await evictor_.limit_node_count();
+  while (true) {
+    NodePointer node = context_.nodes.add_lookup(name, observed.attributes);
+    const fs::Result<> applied = co_await cache_.apply_attributes(node, observed).capture();
+    if (applied.ok() && !node->is_retired) co_return node;
+    references_.drop_lookups(node, 1);
+    if (!applied.ok()) co_return applied.error();
+  }
+}
+
+EntryReply LookupService::make_entry_reply(Node& node) const {
+  // The repetition of an open must not fail another validation of its name.
+  const Duration name_timeout =
+      open_retries_.expects_retry(node.name) ? Duration::zero() : context_.options.cache_timeout;
+  if (name_timeout > Duration::zero()) node.is_name_cached = true;
+  return {node.id, cache_.make_attributes_reply(node), name_timeout};
+}
+
+Task<> LookupService::send_entry(Request& request, Name name, fs::Attributes attributes,
+                                 std::string link_target) {
+  if (request.has_reply()) co_return kDone;
+  const NodePointer node = co_await add_node(std::move(name), request.make_observation(attributes));
+  if (!link_target.empty()) node->inode->link_target = std::move(link_target);
+  if (!request.send_reply(make_entry_reply(*node))) references_.drop_lookups(node, 1);
+  co_return kDone;
+}
+
+Task<> LookupService::reply_from_parent(std::shared_ptr<Request*> request, fs::InodeId directory,
+                                        Name name) {
+  const NodePointer node = context_.nodes.find_node(name);
+  if (*request == nullptr || !node || !node->is_directory()) co_return kDone;
+  const auto inode = co_await context_.library.resolve_name(directory, name.name).capture();
+  if (*request != nullptr && inode.ok() && *inode == node->get_inode_id() &&
+      context_.nodes.find_node(name) == node &&
+      (*request)->send_reply(EntryReply{node->id, {node->kernel.attributes}})) {
+    ++node->lookup_count;
+  }
+  co_return kDone;
+}
+
+Task<fs::Attributes> LookupService::find_inode(Request& request, fs::InodeId directory, Name name) {
+  const auto waiting_request = std::make_shared<Request*>(&request);
+  request.set_delay_handler([this, waiting_request, directory, name] {
+    context_.requests.start_background_task(reply_from_parent(waiting_request, directory, name));
+  });
+  const auto found = co_await context_.file_system.lookup(directory, name.name).capture();
+  *waiting_request = nullptr;
+  if (request.has_reply()) co_return fs::make_errno(EINTR, "the lookup has a reply");
+  if (found.ok()) co_return *found;
+  if (found.error().number == ENOENT) context_.nodes.remove_name(name);
+  // ENOENT is right only if it is the directory that does not exist.
+  if (found.error().number == ESTALE) {
+    co_await context_.run_in_directory(context_.file_system.get_attributes(directory));
+  }
+  co_return found.error();
+}
+
+Task<std::string> LookupService::retain_inode(Name name, fs::InodeId inode) {
+  if (inode.get_type() == S_IFLNK) {
+    const NodePointer node = context_.nodes.find_node(name);
+    if (node && node->get_inode_id() == inode && !node->inode->link_target.empty()) {
+      co_return node->inode->link_target;
+    }
+    co_return co_await context_.file_system.read_link(inode);
+  }
+  if (inode.get_type() == S_IFREG && open_retries_.expects_retry(name)) {
+    co_await open_retries_.hold_inode(inode);
+  }
+  co_return std::string();
+}
+
+Task<> LookupService::check_shared_node(Name name, fs::Attributes found) {
+  NodeTable& nodes = context_.nodes;
+  const NodePointer node = nodes.find_shared_node(name.parent_id, found.inode);
+  if (!node || node->name == name || nodes.find_node(node->name) != node ||
+      (!node->is_directory() && found.link_count > 1)) {
+    co_return kDone;
+  }
+  // A rename has the lock of the directory during both of its lookups.
+  const bool is_unlocked = co_await context_.kernel.is_directory_unlocked(
+      nodes.get_location(*nodes.get_node(name.parent_id)));
+  if (is_unlocked || node->lookup_count == 0) co_return kDone;
+  // If `name` has a dentry, the kernel repeats only this lookup. Otherwise it repeats the system
+  // call, and a rename then finds that its old name is gone.
+  nodes.remove_name(nodes.find_node(name) ? name : node->name);
+  co_return fs::make_errno(ESTALE, "another client has moved inode_number={} to name=\"{}\"",
+                           found.inode.number, name.name);
+}
+
+Task<> LookupService::look_up(Request& request, Name name) {
+  RequestTable& requests = context_.requests;
+  const fs::InodeId directory = context_.nodes.get_node(name.parent_id)->get_inode_id();
+  co_await requests.wait_for_abandoned_updates(make_entry_key(directory, name.name));
+  while (true) {
+    const Clock::Time start_time = context_.clock.get_time();
+    const fs::Attributes found = co_await find_inode(request, directory, name);
+    if (!S_ISDIR(found.mode) && requests.has_abandoned_update(found.inode.generation)) {
+      co_await requests.wait_for_abandoned_updates(found.inode.generation);
+      continue;
+    }
+    fs::Result<std::string> link_target = co_await retain_inode(name, found.inode).capture();
+    if (request.has_reply()) co_return kDone;
+    if (link_target.ok()) {
+      co_await check_shared_node(name, found);
+      co_return co_await send_entry(request, std::move(name), found, *std::move(link_target));
+    }
+    if (link_target.error().number != ESTALE) co_return link_target.error();
+    co_await open_retries_.delay_next_attempt(start_time);
+  }
+}
+
+}  // namespace minitx::mount
