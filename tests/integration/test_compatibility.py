@@ -2,17 +2,23 @@
 
 import fcntl
 import json
+import lzma
 import shutil
 import subprocess
 
 import pytest
 from diverged_data import ARCHIVE as DIVERGED_ARCHIVE
+from leased_data import IMAGE, IMAGE_OFFSET, SCRIPT
 from local_cluster import run_minitx, wait_until
-from mounts import mount_twice, requires_fuse
+from mounts import mount_file_system, mount_twice, requires_fuse
 from released_data import (
     ABORTED_OFFSET, ARCHIVE_DIRECTORY, COMMITTED_OFFSET, WORK_DIRECTORY, describe_files,
     describe_nodes,
 )
+
+# Fields of the file system's superblock.
+VERSION_OFFSET = 8
+HAS_VERSION_1_INODES_OFFSET = 32
 
 
 @pytest.fixture(params=sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
@@ -110,12 +116,13 @@ def test_file_system_has_every_file(released_cluster, tmp_path):
 
 @requires_fuse
 def test_file_system_gets_shared_locks_and_open_files(released_cluster, tmp_path, request):
-    def read_format_version():
-        return int(released_cluster.run("read", 0, (4 << 20) + 8, 1).stdout, 16)
+    def read_superblock_byte(offset):
+        return int(released_cluster.run("read", 0, (4 << 20) + offset, 1).stdout, 16)
 
     released_cluster.start()
     archive_name = request.node.callspec.params["released_directory"].name
-    assert read_format_version() == {"0.3.0.tar.xz": 2, "0.4.0.tar.xz": 3}.get(archive_name, 1)
+    stored_version = {"0.3.0.tar.xz": 2, "0.4.0.tar.xz": 3}.get(archive_name, 1)
+    assert read_superblock_byte(VERSION_OFFSET) == stored_version
     with mount_twice(released_cluster, tmp_path, "--client-timeout", "3s") as (left, right):
         with open(left / "sparse", "rb") as holder, open(right / "sparse", "rb") as waiter:
             fcntl.flock(holder, fcntl.LOCK_EX)
@@ -123,7 +130,30 @@ def test_file_system_gets_shared_locks_and_open_files(released_cluster, tmp_path
                 fcntl.flock(waiter, fcntl.LOCK_EX | fcntl.LOCK_NB)
             (right / "sparse").unlink()
             assert holder.read().endswith(b"behind a tree of depth 2")
-        wait_until(lambda: read_format_version() == 3, "the migration")
+        assert read_superblock_byte(VERSION_OFFSET) == 4
+        wait_until(lambda: read_superblock_byte(HAS_VERSION_1_INODES_OFFSET) == 0, "the migration")
+
+
+@requires_fuse
+def test_leases_of_killed_mounts_deny_nothing_and_are_released(start_cluster, tmp_path):
+    def count_leftovers():
+        report = cluster.run_json("fs", "check")
+        assert report["consistent"]
+        return report["hold_count"], report["unlinked_inode_count"]
+
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    cluster.run("write", 0, IMAGE_OFFSET, "-", input=lzma.decompress(IMAGE.read_bytes()),
+                text=False)
+    assert count_leftovers() == (4, 1)
+    program = tmp_path / "mount/program"
+    # With this timeout, the mount starts no sweep during the test.
+    with mount_file_system(cluster, program.parent, "--client-timeout", "3600s"):
+        assert program.read_bytes() == SCRIPT
+        program.write_bytes(SCRIPT + b"echo upgraded\n")
+        assert subprocess.check_output(program) == b"leased\nupgraded\n"
+    assert count_leftovers() == (4, 1)
+    cluster.run("fs", "check", "--reclaim")
+    assert count_leftovers() == (0, 0)
 
 
 def test_backup_restores_every_byte(released_directory, allocate_cluster, replica_count):

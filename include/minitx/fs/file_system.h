@@ -61,6 +61,7 @@ class FileSystem {
   Task<> remove_directory(InodeId directory, std::string name);
   Task<> rename(InodeId old_directory, std::string old_name, InodeId new_directory,
                 std::string new_name, RenameMode mode = RenameMode::kReplace);
+  // Each change of a file's data or size fails with ETXTBSY while a mount executes the file.
   // A change of size frees up to 32 MiB of blocks in each minitransaction, from the end of the
   // file.
   Task<> set_attributes(InodeId inode, AttributeChanges changes);
