@@ -129,6 +129,18 @@ TEST_F(GapMapTest, AProgramRecordsGapsOnlyWhileAnotherClientHasTheFileOpen) {
   EXPECT_FALSE(run_task(first_.write(file, 101, "b", WriteMode::kNoOverwrite)).is_refused);
 }
 
+TEST_F(GapMapTest, AGrowingTruncationKeepsAnEmptyRootThatItsGapNeeds) {
+  EXPECT_TRUE(try_write(first_, 0, "a"));
+  run_task(fs_->allocate_blocks(file_, kLastTreeFirstIndex, 1));
+  run_task(fs_->free_blocks(file_, kLastTreeFirstIndex, 1));
+  // An interrupted truncation can leave pointer blocks beyond the end of the file like this.
+  const Address size_address = MINITX_INODE_FIELD(file_, size).get_address();
+  cluster_.execute_now(Minitransaction().write(0, size_address, view_bytes(uint64_t{1})));
+  run_task(first_.set_attributes(file_, {.size = 10}));
+  EXPECT_TRUE(try_write(second_, 1, "b"));
+  expect_consistent();
+}
+
 TEST_F(GapMapTest, AFileGrowsWithoutAGapMapIfNoBlockIsFree) {
   EXPECT_TRUE(try_write(first_, 0, "a"));
   const InodeId filler = create_file(root_, "filler");

@@ -36,6 +36,8 @@ TEST_F(WriteDenialTest, DeniesEachChangeOfDataUntilTheLastClose) {
   EXPECT_EQ(expect_consistent().hold_count, 2);
   run_task(runner_.close_inode(file_, OpenAccess::kExecute));
   run_task(fs_->write(file_, 0, "x"));
+  run_task(open_file(runner_, OpenAccess::kExecute));
+  EXPECT_EQ(get_errno(fs_->write(file_, 0, "y")), ETXTBSY);
 }
 
 TEST_F(WriteDenialTest, AnOpenForReadingOnTheSameClientDeniesNothing) {
