@@ -23,7 +23,7 @@ struct MountOptions {
   // are not changed while they are read (journal/mount-without-dirty-pages.md).
   bool uses_page_cache = false;
   // Above this number of nodes, the kernel is made to forget those that are not in use.
-  size_t max_node_count = size_t{1} << 16;
+  size_t max_node_count = size_t{1} << 15;
 };
 
 // Formats the cluster if it is empty, and serves until the file system is unmounted or the process
