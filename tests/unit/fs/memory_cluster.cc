@@ -59,6 +59,10 @@ class MemoryCluster::MemorySession : public Session {
     return id;
   }
   void get_outcome_async(TransactionId id, Duration, ResultCallback callback) override {
+    if (cluster_.delays_outcomes) {
+      return cluster_.schedule_callback(std::chrono::milliseconds(100),
+                                        [=, this] { get_outcome_async(id, {}, callback); });
+    }
     if (cluster_.withholds_outcomes)
       outcomes_[id] = {.status = {StatusCode::kOutcomeUnknown, "injected"}};
     schedule_event([=, this] { callback(std::move(outcomes_.extract(id).mapped())); });

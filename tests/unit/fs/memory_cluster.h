@@ -43,6 +43,8 @@ class MemoryCluster : public Client {
   double unknown_outcome_probability = 0;
   // Makes the query of an unknown outcome fail too.
   bool withholds_outcomes = false;
+  // That query has no result while this is set.
+  bool delays_outcomes = false;
   // The result of the next wait_until_durable.
   Status next_durability_status;
   // A minitransaction with an item on one of these fails with kAborted.

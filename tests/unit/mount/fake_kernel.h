@@ -1,0 +1,100 @@
+// A kernel that applies no attributes from an ordinary reply after a node's first, as Linux may
+// not.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "mount/server.h"
+
+namespace minitx::mount {
+
+// The RequestId of a test points to one of these.
+struct Call {
+  std::optional<Reply> reply;
+  bool is_interrupted = false;
+};
+
+class FakeKernel final : public Kernel {
+ public:
+  struct Event {
+    std::string name;
+    FuseNodeId node_id = 0;
+    Clock::Time time;
+  };
+
+  bool send_reply(RequestId request_id, const Reply& reply) override {
+    static_cast<Call*>(request_id)->reply = reply;
+    if (const auto* entry = std::get_if<EntryReply>(&reply)) {
+      inodes.try_emplace(entry->node_id, entry->inode.attributes);
+    }
+    return accepts_replies;
+  }
+  bool is_interrupted(RequestId request_id) const override {
+    return static_cast<const Call*>(request_id)->is_interrupted;
+  }
+
+  void expire_attributes(FuseNodeId node_id) override { record_event("expire", node_id); }
+  Task<> invalidate_pages(NodeLocation location) override {
+    record_event("invalidate", location.id);
+    co_return kDone;
+  }
+  Task<> raise_size(NodeLocation location, uint64_t size) override {
+    record_event("raise", location.id);
+    inodes[location.id].size = std::max(inodes[location.id].size, size);
+    co_return kDone;
+  }
+  Task<bool> fetch_attributes(NodeLocation location) override {
+    co_return request_attributes(location.id, /*is_forced=*/false);
+  }
+  Task<bool> force_attributes(NodeLocation location) override {
+    co_return request_attributes(location.id, /*is_forced=*/true);
+  }
+  Task<bool> is_directory_unlocked(NodeLocation /*location*/) override {
+    co_return !has_directory_lock;
+  }
+  Task<bool> drop_unused_names() override {
+    record_event("drop_unused", kRootNodeId);
+    co_return is_privileged;
+  }
+  Task<> drop_names(std::vector<Name> names) override {
+    for (const Name& name : names) dropped_names.push_back(name.name);
+    co_return kDone;
+  }
+
+  // Returns the names of the events since the last call.
+  std::vector<std::string> take_event_names() {
+    std::vector<std::string> names;
+    for (const Event& event : std::exchange(events, {})) names.push_back(event.name);
+    return names;
+  }
+
+  Server* server = nullptr;
+  std::map<FuseNodeId, fs::Attributes> inodes;
+  std::vector<Event> events;
+  std::vector<std::string> dropped_names;
+  bool accepts_replies = true;
+  bool are_nodes_reachable = true;
+  bool has_directory_lock = false;
+  bool is_privileged = true;
+
+ private:
+  void record_event(const char* name, FuseNodeId node_id) {
+    events.push_back({name, node_id, server->context.clock.get_time()});
+  }
+
+  bool request_attributes(FuseNodeId node_id, bool is_forced) {
+    record_event(is_forced ? "force" : "fetch", node_id);
+    if (!are_nodes_reachable) return false;
+    Call call;
+    server->context.requests.start_request(&call, {}, [&](Request& request) {
+      return server->helpers.get_attributes(request, node_id, is_forced);
+    });
+    inodes[node_id] = std::get<AttributesReply>(call.reply.value_or(Reply())).attributes;
+    return true;
+  }
+};
+
+}  // namespace minitx::mount

@@ -1,0 +1,119 @@
+#include "mount_fixture.h"
+
+namespace minitx::mount {
+namespace {
+
+class FileServiceTest : public MountFixture {
+ protected:
+  bool is_direct(int open_flags) {
+    return std::get<OpenReply>(try_open(node_id_, open_flags)).is_direct;
+  }
+
+  FuseNodeId node_id_ = get_node_id();
+};
+
+TEST_F(FileServiceTest, OnlyAReadOnlyHandleOfAReadOnlyFileIsCached) {
+  EXPECT_TRUE(is_direct(O_RDONLY));
+  run_task(fs_->set_attributes(file_, {.permissions = 0444}));
+  EXPECT_FALSE(is_direct(O_RDONLY));
+  options_.uses_page_cache = true;
+  EXPECT_TRUE(is_direct(O_RDWR));
+  EXPECT_TRUE(is_direct(O_WRONLY));
+}
+
+TEST_F(FileServiceTest, AWriteAtAStaleEndOfFileFailsOnce) {
+  const HandleId handle_id = open_file(node_id_, O_WRONLY);
+  run_task(fs_->append(file_, "new"));
+  EXPECT_EQ(write_file(handle_id, 3, "own"), ESTALE);
+  EXPECT_EQ(read_stored_bytes(), "oldnew");
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 6);
+  EXPECT_EQ(write_file(handle_id, 3, "own"), 0);
+  EXPECT_EQ(read_stored_bytes(), "oldown");
+}
+
+TEST_F(FileServiceTest, AWriteAtTheEndBeforeATruncationFailsOnce) {
+  const HandleId handle_id = open_file(node_id_, O_WRONLY);
+  run_task(fs_->truncate(file_, 1));
+  EXPECT_EQ(write_file(handle_id, 3, "own"), ESTALE);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
+  EXPECT_EQ(write_file(handle_id, 3, "own"), 0);
+}
+
+TEST_F(FileServiceTest, AWriteReplacesAnAppendThatTheMountHasSeen) {
+  const HandleId handle_id = open_file(node_id_, O_WRONLY);
+  run_task(fs_->append(file_, "new"));
+  get_attributes(node_id_);
+  EXPECT_EQ(write_file(handle_id, 3, "own"), 0);
+}
+
+TEST_F(FileServiceTest, AWriteAtAStaleEndOfFileFillsAGap) {
+  const HandleId handle_id = open_file(node_id_, O_WRONLY);
+  run_task(fs_->write(file_, 6, "new"));
+  EXPECT_EQ(write_file(handle_id, 3, "own"), 0);
+  EXPECT_EQ(read_stored_bytes(), "oldownnew");
+}
+
+TEST_F(FileServiceTest, EachPartOfASplitAppendAppends) {
+  const HandleId handle_id = open_file(node_id_, O_WRONLY);
+  run_task(fs_->append(file_, "new"));
+  EXPECT_EQ(write_file(handle_id, 3, "1", O_APPEND), 0);
+  EXPECT_EQ(write_file(handle_id, 4, "2", O_APPEND), 0);
+  EXPECT_EQ(read_stored_bytes(), "oldnew12");
+}
+
+TEST_F(FileServiceTest, AnAppendingHandleWritesAtAnOffsetThatWasNoSize) {
+  EXPECT_EQ(write_file(open_file(node_id_, O_WRONLY), 1, "d", O_APPEND), 0);
+  EXPECT_EQ(read_stored_bytes(), "odd");
+}
+
+TEST_F(FileServiceTest, TheKernelsTruncationAfterAFailedWriteRemovesNoAppend) {
+  const HandleId handle_id = open_file(node_id_, O_WRONLY);
+  run_task(fs_->append(file_, "1"));
+  ASSERT_EQ(write_file(handle_id, 3, "own"), ESTALE);
+  run_task(fs_->append(file_, "2"));
+  const AttributeUpdate truncation = {.changes = {.size = 4}, .has_handle = true};
+  EXPECT_EQ(set_attributes(node_id_, truncation), ESTALE);
+  EXPECT_EQ(read_stored_bytes(), "old12");
+  EXPECT_EQ(set_attributes(node_id_, truncation), 0);
+  EXPECT_EQ(read_stored_bytes(), "old1");
+}
+
+TEST_F(FileServiceTest, AnOpenValidatesACachedName) {
+  options_.cache_timeout = 1s;
+  ASSERT_EQ(get_node_id(), node_id_);
+  run_task(fs_->rename(root_, "file", root_, "previous"));
+  create_file(root_, "file");
+  EXPECT_EQ(get_error_number(try_open(node_id_, O_RDONLY)), ESTALE);
+}
+
+TEST_F(FileServiceTest, TheRepetitionOfAnOpenSurvivesASecondRemoval) {
+  run_task(fs_->unlink(root_, "file"));
+  create_file(root_, "file");
+  ASSERT_EQ(get_error_number(try_open(node_id_, O_RDONLY)), ESTALE);
+  const FuseNodeId new_node_id = get_node_id();
+  run_task(fs_->unlink(root_, "file"));
+  EXPECT_EQ(get_error_number(try_open(new_node_id, O_RDONLY)), 0);
+}
+
+TEST_F(FileServiceTest, AnotherMountsExecutableCannotBeOpenedForWriting) {
+  const fs::MountInterface other_mount(*fs_);
+  run_task(other_mount.open_inode(file_, {.access = fs::OpenAccess::kExecute}));
+  EXPECT_EQ(get_error_number(try_open(node_id_, O_WRONLY)), ETXTBSY);
+  const Call& call = start_call(server_.files, &FileService::open_file, node_id_, O_WRONLY);
+  run_for(100ms);
+  run_task(other_mount.close_inode(file_, fs::OpenAccess::kExecute));
+  EXPECT_EQ(get_error_number(wait_for_reply(call)), 0);
+}
+
+TEST_F(FileServiceTest, AFormerOwnerCannotChangeTheMode) {
+  caller_ = {1000, 1000};
+  run_task(fs_->set_attributes(file_, {.user_id = 1000}));
+  get_attributes(node_id_);
+  run_task(fs_->set_attributes(file_, {.user_id = 0}));
+  EXPECT_EQ(set_attributes(node_id_, {.changes = {.permissions = 0777}}), ESTALE);
+  EXPECT_EQ(run_task(fs_->get_attributes(file_)).mode, S_IFREG | 0644);
+  EXPECT_EQ(kernel_.inodes[node_id_].user_id, 0);
+}
+
+}  // namespace
+}  // namespace minitx::mount

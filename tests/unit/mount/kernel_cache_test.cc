@@ -1,0 +1,138 @@
+#include "mount_fixture.h"
+
+namespace minitx::mount {
+namespace {
+
+class KernelCacheTest : public MountFixture {
+ protected:
+  FuseNodeId node_id_ = get_node_id();
+};
+
+TEST_F(KernelCacheTest, AnUnchangedFileKeepsItsPages) {
+  open_file(node_id_, O_RDONLY);
+  fill_page(node_id_);
+  get_attributes(node_id_);
+  EXPECT_THAT(kernel_.take_event_names(), IsEmpty());
+}
+
+TEST_F(KernelCacheTest, AnOverwriteInvalidatesThePagesOnce) {
+  open_file(node_id_, O_RDONLY);
+  fill_page(node_id_);
+  for (const char* data : {"one", "two"}) {
+    run_task(fs_->write(file_, 0, data));
+    get_attributes(node_id_);
+  }
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("invalidate"));
+}
+
+TEST_F(KernelCacheTest, TheSizeGrowsAGracePeriodAfterThePaddedPageIsDropped) {
+  open_file(node_id_, O_RDONLY);
+  fill_page(node_id_);
+  run_task(fs_->append(file_, "new"));
+  get_attributes(node_id_);
+  const std::vector<FakeKernel::Event> events = kernel_.events;
+  ASSERT_THAT(kernel_.take_event_names(), ElementsAre("invalidate", "raise"));
+  EXPECT_GE(events[1].time - events[0].time, KernelCache::kPaddingGracePeriod);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 6);
+}
+
+TEST_F(KernelCacheTest, ATruncationLowersTheSizeUnderTheLockIfAWriteMayBePending) {
+  run_task(fs_->truncate(file_, 2));
+  EXPECT_EQ(get_node_id(), node_id_);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 2);
+  open_file(node_id_, O_RDWR);
+  run_task(fs_->truncate(file_, 1));
+  get_attributes(node_id_);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("fetch", "force"));
+}
+
+TEST_F(KernelCacheTest, ASeekDoesNotWaitForItsOwnInodeLock) {
+  open_file(node_id_, O_RDWR);
+  run_task(fs_->truncate(file_, 1));
+  EXPECT_EQ(get_error_number(get_attributes(node_id_, AttributeUse::kSeek)), 0);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("fetch"));
+}
+
+TEST_F(KernelCacheTest, AnUnreachableNodeIsRetired) {
+  open_file(node_id_, O_RDONLY);
+  kernel_.are_nodes_reachable = false;
+  run_task(fs_->truncate(file_, 1));
+  EXPECT_EQ(std::get<AttributesReply>(get_attributes(node_id_)).attributes.size, 1);
+  for (const AttributeUse use : {AttributeUse::kSeek, AttributeUse::kSeekOrCachedRead}) {
+    EXPECT_EQ(get_error_number(get_attributes(node_id_, use)), ESTALE);
+  }
+  EXPECT_EQ(get_error_number(fill_page(node_id_)), ESTALE);
+  EXPECT_EQ(get_error_number(try_open(node_id_, O_RDONLY)), ESTALE);
+  EXPECT_NE(get_node_id(), node_id_);
+}
+
+TEST_F(KernelCacheTest, AFillBelowTheKernelsSizeFailsUntilTheSizeIsLowered) {
+  open_file(node_id_, O_RDONLY);
+  run_task(fs_->truncate(file_, 1));
+  EXPECT_EQ(get_error_number(fill_page(node_id_)), ESTALE);
+  EXPECT_EQ(std::get<Bytes>(fill_page(node_id_)), "o");
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
+}
+
+TEST_F(KernelCacheTest, ARaiseIsRepeatedAfterAForcedReplyThatMayBeLate) {
+  ASSERT_EQ(set_attributes(node_id_, {.changes = {.modification_time = 5}}), 0);
+  run_task(fs_->append(file_, "new"));
+  get_attributes(node_id_);
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("raise", "force"));
+}
+
+TEST_F(KernelCacheTest, TheMountsOwnUpdatesNeedNoCorrection) {
+  const HandleId handle_id = open_file(node_id_, O_RDWR);
+  ASSERT_EQ(write_file(handle_id, 3, "new"), 0);
+  ASSERT_EQ(set_attributes(node_id_, {.changes = {.permissions = 0600, .size = 1}}), 0);
+  get_attributes(node_id_);
+  EXPECT_THAT(kernel_.take_event_names(), IsEmpty());
+}
+
+TEST_F(KernelCacheTest, TheKernelHasADirectorysNewModeBeforeTheReply) {
+  run_task(fs_->set_attributes(root_, {.permissions = 0700}));
+  get_attributes(kRootNodeId);
+  EXPECT_EQ(kernel_.inodes[kRootNodeId].mode, S_IFDIR | 0700);
+}
+
+TEST_F(KernelCacheTest, AWriteThroughOneNameReachesThePagesOfAnother) {
+  run_task(fs_->link(file_, root_, "link"));
+  open_file(node_id_, O_RDONLY);
+  fill_page(node_id_);
+  ASSERT_EQ(write_file(open_file(get_node_id("link"), O_WRONLY), 0, "longer"), 0);
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("invalidate", "raise"));
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 6);
+}
+
+TEST_F(KernelCacheTest, AChangeThroughOneNameExpiresTheCachedAttributesOfAnother) {
+  options_.cache_timeout = 1s;
+  run_task(fs_->link(file_, root_, "link"));
+  get_attributes(node_id_);
+  ASSERT_EQ(set_attributes(get_node_id("link"), {.changes = {.modification_time = 5}}), 0);
+  ASSERT_EQ(kernel_.events.size(), 1);
+  EXPECT_EQ(kernel_.events[0].node_id, node_id_);
+  EXPECT_EQ(kernel_.events[0].name, "expire");
+}
+
+TEST_F(KernelCacheTest, AFileThatCanHaveASharedMappingIsPolled) {
+  options_.uses_page_cache = true;
+  open_file(node_id_, O_RDONLY);
+  fill_page(node_id_);
+  run_task(fs_->write(file_, 0, "new"));
+  run_for(1s);
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("invalidate"));
+}
+
+TEST(SharedInodeTest, TheUpdateCountOrdersOnlyOverlappingOperations) {
+  SharedInode inode;
+  inode.record_attributes({{.size = 2, .update_count = 9}, Clock::Time(1s)}, Clock::Time(3s));
+  inode.record_attributes({{.size = 1, .update_count = 8}, Clock::Time(2s)}, Clock::Time(4s));
+  EXPECT_EQ(inode.attributes.size, 2);
+  inode.record_attributes({{.size = 3, .update_count = 7}, Clock::Time(5s)}, Clock::Time(6s));
+  EXPECT_EQ(inode.attributes.size, 3);
+}
+
+}  // namespace
+}  // namespace minitx::mount

@@ -1,0 +1,87 @@
+#include "mount_fixture.h"
+
+namespace minitx::mount {
+namespace {
+
+using LookupServiceTest = MountFixture;
+
+TEST_F(LookupServiceTest, EachNameOfAFileHasItsOwnNode) {
+  run_task(fs_->link(file_, root_, "link"));
+  EXPECT_NE(get_node_id("file"), get_node_id("link"));
+}
+
+TEST_F(LookupServiceTest, TheNamesOfASocketShareANode) {
+  const fs::InodeId socket = run_task(fs_->create(root_, "socket", {.type = S_IFSOCK})).inode;
+  run_task(fs_->link(socket, root_, "link"));
+  EXPECT_EQ(get_node_id("socket"), get_node_id("link"));
+}
+
+TEST_F(LookupServiceTest, ANodeFollowsTheMountsOwnRename) {
+  const FuseNodeId node_id = get_node_id();
+  run_call(server_.names, &NameService::move_name, make_name("file"), make_name("new"), 0);
+  EXPECT_EQ(get_node_id("new"), node_id);
+  const NodeTable& nodes = server_.context.nodes;
+  EXPECT_EQ(nodes.get_location(*nodes.get_node(node_id)).path, "./new");
+}
+
+TEST_F(LookupServiceTest, ADirectoryKeepsItsNodeButARacingRenameIsRepeated) {
+  create_directory(root_, "first");
+  const FuseNodeId node_id = get_node_id("first");
+  run_task(fs_->rename(root_, "first", root_, "second"));
+  EXPECT_EQ(get_node_id("second"), node_id);
+
+  kernel_.has_directory_lock = true;
+  run_task(fs_->rename(root_, "second", root_, "third"));
+  EXPECT_EQ(get_error_number(look_up("third")), ESTALE);
+  EXPECT_EQ(get_node_id("third"), node_id);
+}
+
+TEST_F(LookupServiceTest, AnUnlinkedFileIsFreedWhenTheKernelForgetsIt) {
+  const FuseNodeId node_id = get_node_id();
+  run_call(server_.names, &NameService::remove_name, make_name("file"), false);
+  EXPECT_EQ(read_stored_bytes(), "old");
+  forget_node(node_id);
+  cluster_.run_until_idle();
+  EXPECT_EQ(get_errno(fs_->get_attributes(file_)), ESTALE);
+}
+
+TEST_F(LookupServiceTest, AnUndeliveredCreateLeavesNoNodeAndNoOpenFile) {
+  kernel_.accepts_replies = false;
+  run_call(server_.names, &NameService::create_file, make_name("new"), S_IFREG | 0644, O_WRONLY);
+  cluster_.run_until_idle();
+  EXPECT_EQ(server_.context.nodes.get_nodes().size(), 1);
+  const fs::InodeId inode = run_task(fs_->lookup(root_, "new")).inode;
+  run_task(fs_->unlink(root_, "new"));
+  EXPECT_EQ(get_errno(fs_->get_attributes(inode)), ESTALE);
+}
+
+TEST_F(LookupServiceTest, AnUnprivilegedEvictionKeepsOpenFilesAndDirectories) {
+  options_.max_node_count = 3;
+  kernel_.is_privileged = false;
+  create_directory(root_, "directory");
+  create_file(root_, "unused");
+  open_file(get_node_id(), O_RDONLY);
+  look_up("directory");
+  look_up("unused");
+  EXPECT_THAT(kernel_.take_event_names(), IsEmpty());
+  look_up("file");
+  look_up("file");
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("drop_unused"));
+  EXPECT_THAT(kernel_.dropped_names, ElementsAre("unused"));
+}
+
+TEST_F(LookupServiceTest, TheStickyBitProtectsAFileThatTheKernelHasNotChecked) {
+  caller_ = {1000, 1000};
+  run_task(fs_->set_attributes(root_, {.permissions = 01777}));
+  run_task(fs_->set_attributes(file_, {.user_id = 1000}));
+  get_attributes(kRootNodeId);
+  look_up("file");
+  run_task(fs_->unlink(root_, "file"));
+  create_file(root_, "file");
+  const Reply reply = run_call(server_.names, &NameService::remove_name, make_name("file"), false);
+  EXPECT_EQ(get_error_number(reply), ESTALE);
+  EXPECT_THAT(list_names(root_), ElementsAre("file"));
+}
+
+}  // namespace
+}  // namespace minitx::mount
