@@ -1,10 +1,11 @@
-"""Fixtures that start local clusters and always stop them."""
+"""Fixtures that start local clusters and mounts, and always stop them."""
 
 import itertools
 import shutil
 
 import pytest
 from local_cluster import LocalCluster
+from mounts import mount_twice
 
 LOG_TAIL_LINE_COUNT = 15
 
@@ -53,3 +54,29 @@ def start_cluster(allocate_cluster):
 def cluster(start_cluster, replica_count):
     """A running cluster of three 64 MiB nodes; the test runs once per replica count."""
     return start_cluster(replica_count=replica_count)
+
+
+@pytest.fixture
+def single_node(start_cluster):
+    return start_cluster(node_count=1, replica_count=1)
+
+
+@pytest.fixture
+def mount_mode():
+    """A key of MOUNT_MODES, which with_mount_modes replaces."""
+    return "default"
+
+
+@pytest.fixture
+def mount_points(start_cluster, tmp_path, mount_mode):
+    """Two mounts of an empty file system on three nodes."""
+    with mount_twice(start_cluster(replica_count=1), tmp_path, mode=mount_mode) as roots:
+        yield roots
+
+
+@pytest.fixture
+def file_paths(single_node, tmp_path, mount_mode):
+    """The paths of one empty file on two mounts."""
+    with mount_twice(single_node, tmp_path, mode=mount_mode) as (left, right):
+        (left / "file").touch()
+        yield left / "file", right / "file"

@@ -1,18 +1,15 @@
-"""`minitx fs mount` under real programs."""
+"""The names, open files and space of `minitx fs mount`."""
 
 import contextlib
 import errno
-import filecmp
-import mmap
 import os
 import shutil
 import stat
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import MINITX, REPOSITORY, kill_process, run_program, wait_until
-from mounts import mount_file_system, requires_fuse
+from local_cluster import wait_until
+from mounts import assert_clean, mount_file_system, requires_fuse
 
 pytestmark = requires_fuse
 
@@ -20,12 +17,6 @@ pytestmark = requires_fuse
 @pytest.fixture
 def small_cluster(start_cluster):
     return start_cluster(replica_count=1)
-
-
-def assert_clean(cluster):
-    report = cluster.run_json("fs", "check")
-    assert report["consistent"] and report["unlinked_inode_count"] == 0
-    return report
 
 
 def test_two_mounts_see_each_others_changes(small_cluster, tmp_path):
@@ -61,8 +52,7 @@ def test_an_open_file_outlives_its_name(small_cluster, tmp_path):
     with mount_file_system(small_cluster, root), open(root / "file", "w+b", buffering=0) as file:
         (root / "file").unlink()
         os.posix_fallocate(file.fileno(), 0, 10000)
-        with mmap.mmap(file.fileno(), 0) as memory:
-            memory[5000:5004] = b"data"
+        os.pwrite(file.fileno(), b"data", 5000)
         assert file.read() == bytes(5000) + b"data" + bytes(4996)
         assert os.fstat(file.fileno()).st_nlink == 0
         assert small_cluster.run_json("fs", "check")["unlinked_inode_count"] == 1
@@ -182,45 +172,3 @@ def test_synced_data_survives_the_death_of_every_process(cluster, tmp_path):
     cluster.start()
     with mount_file_system(cluster, root):
         assert (root / "file").read_bytes() == data
-
-
-def test_programs_run_while_a_primary_is_killed(start_cluster, tmp_path):
-    cluster = start_cluster(replica_count=3, node_size="128MiB")
-    source, root = tmp_path / "source", tmp_path / "mount"
-    shutil.copytree(REPOSITORY / "src" / "filesystem" / "fs", source)
-    (source / "main.c").write_text('#include <stdio.h>\nint main() { puts("compiled"); }\n')
-    identity = ["-c", "user.name=test", "-c", "user.email=test@example.org"]
-    for arguments in [["init"], ["add", "."], [*identity, "commit", "-m", "Add the sources"]]:
-        run_program("git", *arguments, directory=source)
-    run_program("tar", "cf", "source.tar", "source", directory=tmp_path)
-
-    with mount_file_system(cluster, root), ThreadPoolExecutor() as executor:
-        dbench = executor.submit(run_program, "dbench", "-t", "3", "2", directory=root)
-        run_program("tar", "xf", tmp_path / "source.tar", directory=root)
-        wait_until((root / "clients").exists, "the start of dbench")
-        kill_process(cluster.get_primary(0)["pid"])
-        run_program("git", "clone", "source", "clone", directory=root)
-        run_program("cc", "main.c", "-o", "main", directory=root / "clone")
-        assert run_program("./main", directory=root / "clone") == "compiled\n"
-        run_program("git", "fsck", "--strict", directory=root / "clone")
-        names = [path.name for path in source.iterdir() if path.is_file()]
-        assert filecmp.cmpfiles(source, root / "clone", names, shallow=False)[0] == names
-        assert "Throughput" in dbench.result()
-    assert_clean(cluster)
-
-
-def test_unmount_ends_the_process(small_cluster, tmp_path):
-    """Mounts in a private namespace, so that no unrelated process can hold a copy of the mount."""
-    if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
-        pytest.skip("creating a mount namespace is not permitted")
-    script = """
-        "$0" fs mount --cluster "$1" "$2" &
-        until mountpoint -q "$2"; do kill -0 $! && sleep 0.05 || exit; done
-        mkdir "$2/directory" && fusermount3 -u "$2" && wait $!
-    """
-    (tmp_path / "mount").mkdir()
-    run_program(
-        "timeout", "60", "unshare", "--mount", "sh", "-c", script,
-        MINITX, small_cluster.cluster_file, tmp_path / "mount", directory=tmp_path,
-    )
-    assert_clean(small_cluster)

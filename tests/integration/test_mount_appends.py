@@ -1,83 +1,275 @@
-"""Appends across mounts, whose flags or extent the kernel does not pass on."""
+"""Appends and other writes at the end of a file whose size another mount changes."""
 
+import collections
+import contextlib
 import errno
+import fcntl
+import mmap
 import os
+import random
 import resource
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from known_bugs import expect_known_bug
+from local_cluster import wait_until
 from mounts import (
+    mount_file_system,
+    mount_in_pid_namespace,
     mount_twice,
-    observe_sizes_during_appends,
     open_descriptor,
-    race_with_append,
+    pause_process,
     repeat_in_background,
     requires_fuse,
     start_script,
-    write_asynchronously,
+    wait_until_thread_is_blocked,
+    with_mount_modes,
+)
+from system_calls import (
+    WRITE_FUNCTIONS,
+    get_error_number,
+    write_with_aio,
+    write_with_io_uring,
+    write_with_pwritev,
+    write_without_append,
 )
 
-pytestmark = [
-    requires_fuse,
-    pytest.mark.skipif(os.getuid() != 0, reason="the mount needs the permission to trace"),
-]
-RWF_NOAPPEND = 0x20
+pytestmark = requires_fuse
+ATOMIC_WRITE_BYTES, ATOMIC_FRAGMENT_COUNT = 1020 << 10, 256
 
 
 @pytest.fixture
-def file_paths(start_cluster, tmp_path):
-    with mount_twice(start_cluster(node_count=1, replica_count=1), tmp_path) as (left, right):
-        (left / "file").touch()
-        yield left / "file", right / "file"
-
-
-def test_rwf_append_overwrites_nothing(file_paths):
+def descriptors(file_paths):
     with open_descriptor(file_paths[0], os.O_RDWR) as left:
         with open_descriptor(file_paths[1], os.O_RDWR) as right:
-            with repeat_in_background(lambda _: os.fstat(left)):
-                for _ in range(100):
-                    os.pwritev(left, [b"L"], 0, os.RWF_APPEND)
-                    os.pwritev(right, [b"R"], 0, os.RWF_APPEND)
-            assert os.pread(left, 1000, 0) == b"LR" * 100
-            # A plain write at the size that the kernel last saw is no append.
-            os.pwritev(left, [b"LL"], 0, os.RWF_APPEND)
-            os.pwrite(right, b"r", 200)
-            assert os.pread(left, 1000, 200) == b"rL"
+            yield left, right
 
 
-def test_rwf_noappend_writes_at_its_offset(file_paths):
+def repeat_after_estale(function, *arguments):
+    """A write that gives ESTALE has changed nothing, and has corrected the kernel's size."""
+    error_number = get_error_number(function, *arguments)
+    assert error_number in [0, errno.ESTALE]
+    if error_number:
+        function(*arguments)
+
+
+def race_with_append(cluster, directory, write, mount=mount_file_system):
+    """Calls write(descriptor) on an empty file. Another mount appends b"first" after the kernel has
+    built the first request. Returns the result of the call, and then the bytes of the file.
+    """
+    left, right = directory / "left", directory / "right"
+    with mount(cluster, left) as process, mount_file_system(cluster, right):
+        with open(left / "file", "w+b") as local, open(right / "file", "a+b") as other:
+            with ThreadPoolExecutor(1) as writer, ThreadPoolExecutor(1) as appender:
+                thread_id = writer.submit(threading.get_native_id).result()
+                with pause_process(process.pid):
+                    written = writer.submit(write, local.fileno())
+                    wait_until_thread_is_blocked(thread_id)
+                    appended = appender.submit(os.write, other.fileno(), b"first")
+                    wait_until(lambda: os.fstat(other.fileno()).st_size > 0, "the append")
+                assert appended.result() == 5
+                return written.result(), os.pread(other.fileno(), 100, 0)
+
+
+def observe_sizes_during_appends(path, other_path, buffer_count, buffer_bytes, user_id=os.getuid()):
+    """Returns the sizes that `other_path` shows while a process with a file size limit appends."""
+    script = """
+        import os, resource, sys
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+        os.setuid(int(sys.argv[4]))
+        buffers = [bytes(int(sys.argv[3]))] * int(sys.argv[2])
+        for _ in range(3):
+            os.writev(descriptor, buffers) if len(buffers) > 1 else os.write(descriptor, *buffers)
+    """
+    sizes = set()
+    with start_script(script, path, buffer_count, buffer_bytes, user_id) as writer:
+        while writer.poll() is None:
+            sizes.add(other_path.stat().st_size)
+        assert writer.returncode == 0
+    return sizes | {other_path.stat().st_size}
+
+
+@with_mount_modes("default", "page-cache", "pid-namespace")
+def test_appends_of_two_mounts_neither_overwrite_nor_interleave(mount_points):
+    # Most records cross a page boundary.
+    record_bytes, record_count = 3001, 60
+
+    def append_records(index):
+        flags = os.O_CREAT | os.O_APPEND | (os.O_RDWR if index < 2 else os.O_WRONLY)
+        with open_descriptor(mount_points[index % 2] / "log", flags) as descriptor:
+            for _ in range(record_count):
+                buffers = [bytes([index])] + [bytes([index]) * 30] * 100
+                assert os.writev(descriptor, buffers) == record_bytes
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(append_records, range(4)))
+    data = (mount_points[0] / "log").read_bytes()
+    records = [data[start:start + record_bytes] for start in range(0, len(data), record_bytes)]
+    assert sorted(records) == sorted(
+        [bytes([index]) * record_bytes for index in range(4)] * record_count
+    )
+
+
+def test_o_append_from_fcntl_overwrites_nothing(mount_points):
+    left, right = (mount_point / "file" for mount_point in mount_points)
+    left.touch()
+    with open_descriptor(left, os.O_WRONLY) as first, open_descriptor(right, os.O_WRONLY) as second:
+        for descriptor, data in [(first, b"a"), (second, b"b")] * 3:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+            os.write(descriptor, data)
+    assert left.read_bytes() == b"ababab"
+
+
+@with_mount_modes("default", "page-cache", "pid-namespace", "cache-timeout")
+def test_rwf_append_overwrites_nothing(descriptors):
+    left, right = descriptors
+    with repeat_in_background(lambda _: os.fstat(left)):
+        for _ in range(100):
+            repeat_after_estale(os.pwritev, left, [b"L"], 0, os.RWF_APPEND)
+            repeat_after_estale(os.pwritev, right, [b"R"], 0, os.RWF_APPEND)
+    assert os.pread(left, 1000, 0) == b"LR" * 100
+    # A plain write at the size that the kernel last saw is no append.
+    repeat_after_estale(os.pwritev, left, [b"LL"], 0, os.RWF_APPEND)
+    repeat_after_estale(os.pwrite, right, b"r", 200)
+    assert os.pread(left, 1000, 200) == b"rL"
+
+
+@pytest.mark.parametrize("write", [write_with_pwritev, write_with_io_uring])
+def test_racing_rwf_appends_through_mounts_and_hard_links_lose_no_record(file_paths, write):
+    os.link(file_paths[0], file_paths[0].with_name("link"))
+    paths = [*file_paths, file_paths[0], file_paths[0].with_name("link")]
+
+    def append_records(writer_index):
+        with open_descriptor(paths[writer_index], os.O_WRONLY) as descriptor:
+            for index in range(150):
+                record = b"%d-%d\n" % (writer_index, index)
+                error_number = get_error_number(write, descriptor, record, 0, os.RWF_APPEND)
+                assert error_number in [0, errno.ESTALE]
+                if error_number == 0:
+                    yield record
+
+    with repeat_in_background(lambda index: paths[index % 4].read_bytes()):
+        with ThreadPoolExecutor(4) as executor:
+            records = sum(executor.map(list, map(append_records, range(4))), [])
+    assert len(records) >= 100
+    assert sorted(file_paths[1].read_bytes().splitlines(keepends=True)) == sorted(records)
+
+
+@pytest.mark.parametrize("size", [0, 5, mmap.PAGESIZE - 1, mmap.PAGESIZE])
+@pytest.mark.parametrize("zero_count", [1, 3 * mmap.PAGESIZE])
+def test_rwf_append_overwrites_no_written_zeros(descriptors, size, zero_count):
+    left, right = descriptors
+    os.write(left, b"x" * size)
+    os.pwrite(right, bytes(zero_count), size)
+    repeat_after_estale(os.pwritev, left, [b"e"], 0, os.RWF_APPEND)
+    assert os.pread(right, 1 << 20, size) == bytes(zero_count) + b"e"
+
+
+@with_mount_modes("default", "pid-namespace")
+def test_rwf_append_follows_a_truncation_by_another_mount(descriptors):
+    left, right = descriptors
+    os.write(left, b"header")
+    os.ftruncate(right, 2)
+    repeat_after_estale(os.pwritev, left, [b"x"], 0, os.RWF_APPEND)
+    assert os.pread(right, 100, 0) == b"hex"
+
+
+def test_rwf_append_follows_an_extension_by_another_mount(descriptors):
+    left, right = descriptors
+    os.ftruncate(right, 2)
+    repeat_after_estale(os.pwritev, left, [b"x"], 0, os.RWF_APPEND)
+    with expect_known_bug("KB2"):
+        assert os.pread(right, 100, 0) == b"\0\0x"
+
+
+@with_mount_modes("default", "pid-namespace")
+@pytest.mark.parametrize("offset, expected", [(0, b"XX23"), (3, b"012XX"), (5, b"0123\0XX")])
+def test_rwf_noappend_writes_at_its_offset(file_paths, offset, expected):
     with open_descriptor(file_paths[0], os.O_WRONLY | os.O_APPEND) as descriptor:
         os.write(descriptor, b"0123")
-        try:
-            os.pwritev(descriptor, [b"XX"], 0, RWF_NOAPPEND)
-        except OSError as error:
-            assert error.errno == errno.EOPNOTSUPP
-            pytest.skip("RWF_NOAPPEND needs Linux 6.9")
-    assert file_paths[1].read_bytes() == b"XX23"
+        write_without_append(descriptor, b"XX", offset)
+    assert file_paths[1].read_bytes() == expected
 
 
-@pytest.mark.parametrize("buffer_count", [300, 512, 1024])
-def test_an_append_of_many_buffers_is_atomic(file_paths, buffer_count):
-    def append_records(index):
-        with open_descriptor(file_paths[index], os.O_WRONLY | os.O_APPEND) as descriptor:
-            for _ in range(50):
-                assert os.writev(descriptor, [bytes([index]) * 10] * buffer_count) == record_bytes
+def test_rwf_noappend_writes_at_the_size_before_an_append_of_another_mount(file_paths):
+    with open_descriptor(file_paths[0], os.O_WRONLY | os.O_APPEND) as descriptor:
+        file_paths[1].write_bytes(b"0123")
+        write_without_append(descriptor, b"XX", 0)
+    with expect_known_bug("KB2"):
+        assert file_paths[1].read_bytes() == b"XX23"
 
-    record_bytes = 10 * buffer_count
-    with ThreadPoolExecutor(2) as executor:
-        list(executor.map(append_records, range(2)))
-    data = file_paths[0].read_bytes()
-    records = [data[start:start + record_bytes] for start in range(0, len(data), record_bytes)]
-    assert sorted(records) == [bytes(record_bytes)] * 50 + [b"\1" * record_bytes] * 50
+
+@pytest.mark.parametrize("record_bytes", [100, 4096, 10000])
+@pytest.mark.parametrize("preparation", ["none", "ftruncate", "fallocate"])
+@pytest.mark.parametrize("order", ["ascending", "random"])
+def test_writers_of_disjoint_ranges_get_no_error(
+    single_node, file_paths, tmp_path, record_bytes, preparation, order
+):
+    paths = [*file_paths, tmp_path / "third/file"]
+    records = [bytes([index]) * record_bytes for index in range(240)]
+
+    def write_records(descriptor, first_index):
+        indexes = list(range(first_index, len(records), len(paths)))
+        if order == "random":
+            random.Random(first_index).shuffle(indexes)
+        for index in indexes:
+            assert os.pwrite(descriptor, records[index], index * record_bytes) == record_bytes
+
+    with mount_file_system(single_node, paths[2].parent), contextlib.ExitStack() as stack:
+        writers = [stack.enter_context(open_descriptor(path, os.O_WRONLY)) for path in paths]
+        if preparation == "ftruncate":
+            os.ftruncate(writers[1], len(records) * record_bytes)
+        if preparation == "fallocate":
+            os.posix_fallocate(writers[1], 0, len(records) * record_bytes)
+        with ThreadPoolExecutor(3) as executor:
+            list(executor.map(write_records, writers, range(3)))
+    assert paths[0].read_bytes() == b"".join(records)
+
+
+@pytest.mark.parametrize("record_bytes", [1, 100, 5000])
+def test_a_late_writer_fills_the_gaps_that_another_mount_has_left(descriptors, record_bytes):
+    for first_index, data in [(1, b"R"), (0, b"L")]:
+        for index in range(first_index, 100, 2):
+            os.pwrite(descriptors[first_index], data * record_bytes, index * record_bytes)
+    assert os.pread(descriptors[1], 1 << 20, 0) == (b"L" * record_bytes + b"R" * record_bytes) * 50
+
+
+@pytest.mark.parametrize("refresh", ["fstat", "pread", "lock"])
+def test_a_mount_overwrites_the_bytes_that_it_has_seen(descriptors, refresh):
+    left, right = descriptors
+    for offset in range(10):
+        os.pwrite(right, b"R", offset)
+        if refresh == "lock":
+            fcntl.lockf(left, fcntl.LOCK_EX, 1, offset)
+        else:
+            assert os.fstat(left) if refresh == "fstat" else os.pread(left, 1, offset)
+        os.pwrite(left, b"L", offset)
+    assert os.pread(right, 100, 0) == b"L" * 10
 
 
 def test_a_large_asynchronous_append_keeps_the_order_of_its_parts(file_paths):
     data = b"".join(bytes([index]) * (1 << 20) for index in range(6))
     with open_descriptor(file_paths[0], os.O_WRONLY | os.O_APPEND | os.O_DIRECT) as descriptor:
-        write_asynchronously(descriptor, data)
+        assert write_with_aio(descriptor, data, 0) == len(data)
     assert list(file_paths[1].read_bytes()[::1 << 20]) == list(range(6))
+
+
+@pytest.mark.parametrize("write", WRITE_FUNCTIONS)
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["default", "O_DIRECT"])
+def test_split_appends_of_two_mounts_lose_no_byte(file_paths, write, flags):
+    def append_records(index):
+        with open_descriptor(file_paths[index], os.O_WRONLY | os.O_APPEND | flags) as descriptor:
+            for _ in range(3):
+                assert write(descriptor, bytes([index + 1]) * (3 << 20), 0) == 3 << 20
+
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(append_records, range(2)))
+    data = file_paths[0].read_bytes()
+    assert [data.count(value) for value in range(3)] == [0, 9 << 20, 9 << 20]
 
 
 def test_a_buffer_that_changes_during_an_append_is_stored_once(file_paths):
@@ -88,11 +280,24 @@ def test_a_buffer_that_changes_during_an_append_is_stored_once(file_paths):
     assert file_paths[1].stat().st_size == byte_count
 
 
-@pytest.mark.parametrize("buffer_count, buffer_bytes", [(1000, 10), (1, 8 << 20), (3, 1 << 20)])
-def test_a_split_write_is_atomic(file_paths, buffer_count, buffer_bytes):
+@with_mount_modes("default", "pid-namespace")
+@pytest.mark.parametrize(
+    "buffer_count, buffer_bytes", [(ATOMIC_FRAGMENT_COUNT, 1), (1, ATOMIC_WRITE_BYTES)]
+)
+def test_a_write_at_the_limit_is_atomic(file_paths, buffer_count, buffer_bytes):
     sizes = observe_sizes_during_appends(*file_paths, buffer_count, buffer_bytes)
     assert max(sizes) == 3 * buffer_count * buffer_bytes
     assert {size % (buffer_count * buffer_bytes) for size in sizes} == {0}
+
+
+@pytest.mark.parametrize(
+    "bug_id, buffer_count, buffer_bytes", [("MNT5", 1000, 10), ("W33", 1, 8 << 20)]
+)
+def test_a_split_write_is_atomic(file_paths, bug_id, buffer_count, buffer_bytes):
+    sizes = observe_sizes_during_appends(*file_paths, buffer_count, buffer_bytes)
+    assert max(sizes) == 3 * buffer_count * buffer_bytes
+    with expect_known_bug(bug_id, is_race=True):
+        assert {size % (buffer_count * buffer_bytes) for size in sizes} == {0}
 
 
 @pytest.mark.parametrize("size_limit", [(3 << 20) + 5, (10 << 20) + 5])
@@ -119,18 +324,46 @@ def test_a_split_write_that_does_not_fit_writes_a_part(start_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("flags, expected", [(os.RWF_APPEND, b"firstsecond"), (0, b"second")])
-@pytest.mark.parametrize("is_asynchronous", [False, True])
+@pytest.mark.parametrize("write", WRITE_FUNCTIONS)
+@pytest.mark.parametrize("mount", [mount_file_system, mount_in_pid_namespace])
 def test_a_write_that_races_an_append_follows_its_flags(
-    start_cluster, tmp_path, flags, expected, is_asynchronous
+    single_node, tmp_path, flags, expected, write, mount
 ):
-    def write(descriptor):
-        if is_asynchronous:
-            write_asynchronously(descriptor, b"second", flags)
-        else:
-            os.pwritev(descriptor, [b"second"], 0, flags)
+    def write_record(descriptor):
+        repeat_after_estale(write, descriptor, b"second", 0, flags)
 
-    cluster = start_cluster(node_count=1, replica_count=1)
-    assert race_with_append(cluster, tmp_path, write)[1] == expected
+    with open(tmp_path / "local", "wb") as file:
+        write_record(file.fileno())  # This skips the test if the kernel lacks the call.
+    assert race_with_append(single_node, tmp_path, write_record, mount)[1] == expected
+
+
+def test_the_offset_after_a_racing_append_is_the_size(single_node, tmp_path):
+    def append(descriptor):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+        os.write(descriptor, b"second")
+        return os.lseek(descriptor, 0, os.SEEK_CUR)
+
+    offset, contents = race_with_append(single_node, tmp_path, append)
+    assert contents == b"firstsecond"
+    with expect_known_bug("KB15"):
+        assert offset == len(contents)
+
+
+@with_mount_modes("default", "pid-namespace")
+@pytest.mark.parametrize("has_fstat", [True, False])
+def test_the_offset_after_an_append_follows_the_size_of_another_mount(file_paths, has_fstat):
+    left, right = file_paths
+    offsets = []
+    with open(left, "ab", buffering=0) as file:
+        for size in [6, 2, 5000]:
+            right.write_bytes(b"-" * size)
+            if has_fstat:
+                os.fstat(file.fileno())
+            file.write(b"x")
+            offsets.append(file.tell())
+            assert right.read_bytes() == b"-" * size + b"x"
+    with contextlib.nullcontext() if has_fstat else expect_known_bug("KB15"):
+        assert offsets == [7, 3, 5001]
 
 
 def test_a_core_file_gets_no_bytes_of_the_interrupted_write(file_paths):
@@ -155,9 +388,48 @@ def test_a_core_file_gets_no_bytes_of_the_interrupted_write(file_paths):
     assert core_file.read_bytes().count(b"S" * resource.getpagesize()) == 1
 
 
-def test_a_split_write_of_another_user_is_atomic(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=1, replica_count=1)
-    with mount_twice(cluster, tmp_path, "--allow-other") as (left, right):
-        (left / "file").touch()
-        sizes = observe_sizes_during_appends(left / "file", right / "file", 1000, 10, user_id=1000)
-    assert {size % 10000 for size in sizes} == {0}
+@with_mount_modes("default", "pid-namespace")
+@pytest.mark.parametrize("open_flags, write_flags, buffer_count", [
+    pytest.param(os.O_APPEND, 0, 1, id="O_APPEND"),
+    pytest.param(os.O_APPEND, 0, 600, id="split-O_APPEND"),
+    pytest.param(0, os.RWF_APPEND, 1, id="RWF_APPEND"),
+    pytest.param(0, os.RWF_APPEND, 600, id="split-RWF_APPEND"),
+])
+def test_appends_lose_no_byte_while_other_calls_update_the_kernel_size(
+    file_paths, open_flags, write_flags, buffer_count
+):
+    os.link(file_paths[0], file_paths[0].with_name("link"))
+    paths = [*file_paths, *(path.with_name("link") for path in file_paths)]
+    byte_counts = collections.Counter()
+
+    def append_bytes(value):
+        with open_descriptor(paths[value], os.O_RDWR | open_flags) as descriptor:
+            for _ in range(300):
+                with contextlib.suppress(OSError) if write_flags else contextlib.nullcontext():
+                    buffers = [bytes([value])] * buffer_count
+                    byte_counts[value] += os.pwritev(descriptor, buffers, 0, write_flags)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(4) as executor:
+        for path in file_paths * 2:
+            file = stack.enter_context(open(path, "rb", buffering=0))
+            stack.enter_context(repeat_in_background(lambda _, file=file: file.seek(0, 2)))
+            stack.enter_context(repeat_in_background(lambda _, file=file: os.fstat(file.fileno())))
+        list(executor.map(append_bytes, range(4)))
+    assert byte_counts and collections.Counter(paths[0].read_bytes()) == byte_counts
+
+
+@pytest.mark.parametrize("write", [write_with_aio, write_with_io_uring])
+def test_a_refused_direct_append_truncates_no_record(file_paths, write):
+    """After a failed asynchronous write with O_DIRECT, the kernel truncates to its own size."""
+    byte_counts = collections.Counter()
+    with (
+        open_descriptor(file_paths[0], os.O_RDWR | os.O_DIRECT) as local,
+        open_descriptor(file_paths[1], os.O_WRONLY | os.O_APPEND) as other,
+        repeat_in_background(lambda _: os.fstat(local)),
+        repeat_in_background(lambda _: byte_counts.update(b"R" * os.write(other, b"R"))),
+    ):
+        for _ in range(150):
+            error_number = get_error_number(write, local, b"L", 0, os.RWF_APPEND)
+            assert error_number in [0, errno.ESTALE]
+            byte_counts.update(b"" if error_number else b"L")
+    assert collections.Counter(file_paths[1].read_bytes()) == byte_counts

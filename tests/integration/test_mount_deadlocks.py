@@ -16,6 +16,7 @@ from mounts import (
     requires_fuse,
     start_script,
     wait_until_blocked_in_mount,
+    with_mount_modes,
 )
 
 pytestmark = requires_fuse
@@ -43,8 +44,9 @@ LOCK_SCRIPT = """
 
 
 @pytest.fixture
-def mount_points(start_cluster, tmp_path):
-    with mount_twice(start_cluster(node_count=2, replica_count=1), tmp_path) as roots:
+def mount_points(start_cluster, tmp_path, mount_mode):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    with mount_twice(cluster, tmp_path, mode=mount_mode) as roots:
         make_directory_on_node(roots[0] / "directory", 1)
         yield roots
 
@@ -68,6 +70,7 @@ def start_cycle(mount_points, names):
 @pytest.mark.parametrize(
     "intervals", [[0, 0, 0], [0.05, 0, 0], [0.05, 0.03, 0]], ids=["no-timer", "timer", "timers"]
 )
+@with_mount_modes("default", "pid-namespace")
 def test_a_deadlock_across_mounts_is_detected(mount_points, names, intervals):
     with start_cycle(mount_points, names) as processes:
         for process, interval in zip(processes, intervals):

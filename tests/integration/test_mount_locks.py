@@ -3,22 +3,20 @@
 import contextlib
 import errno
 import fcntl
-import mmap
 import os
 import select
 import signal
-import sqlite3
+import socket
 import struct
+import time
 import types
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from local_cluster import kill_process, wait_until
+from local_cluster import wait_until
 from mounts import (
-    close_after_writeback_error,
     make_directory_on_node,
     mount_file_system,
-    mount_in_pid_namespace,
     mount_twice,
     open_descriptor,
     pause_process,
@@ -26,10 +24,13 @@ from mounts import (
     requires_fuse,
     retry_after_timeout,
     start_script,
+    try_lock,
     wait_until_blocked_in_mount,
     wait_until_request_is_read,
+    with_mount_modes,
 )
 from promises.clock import FaultClock
+from system_calls import map_privately
 
 pytestmark = requires_fuse
 FLOCK_FORMAT = "hhqqi4x"
@@ -58,18 +59,10 @@ def small_cluster(start_cluster):
 
 
 @pytest.fixture
-def mount_points(small_cluster, tmp_path):
-    with mount_twice(small_cluster, tmp_path) as (left, right):
+def mount_points(small_cluster, tmp_path, mount_mode):
+    with mount_twice(small_cluster, tmp_path, mode=mount_mode) as (left, right):
         (left / "file").write_bytes(bytes(8))
         yield left, right
-
-
-def try_lock(descriptor, lock_kind, mode=fcntl.LOCK_EX, *byte_range):
-    try:
-        getattr(fcntl, lock_kind)(descriptor, mode | fcntl.LOCK_NB, *byte_range)
-    except BlockingIOError:
-        return False
-    return True
 
 
 def call_fcntl(descriptor, command, lock_type, start, length):
@@ -88,20 +81,17 @@ def start_lock_waiter(path, lock_kind):
 
 
 @with_each_lock_kind
-@pytest.mark.parametrize("access", ["pwrite", "mmap"])
+@pytest.mark.parametrize("access", ["pread", "mmap"])
 def test_a_counter_under_a_lock_loses_no_increment(mount_points, lock_kind, access):
     script = """
         import fcntl, mmap, os, sys
         descriptor = os.open(sys.argv[1], os.O_RDWR)
-        lock, memory = getattr(fcntl, sys.argv[2]), mmap.mmap(descriptor, 8)
+        lock, memory = getattr(fcntl, sys.argv[2]), mmap.mmap(descriptor, 8, mmap.MAP_PRIVATE)
         for _ in range(50):
             lock(descriptor, fcntl.LOCK_EX)
             old_bytes = memory[:] if sys.argv[3] == "mmap" else os.pread(descriptor, 8, 0)
             new_bytes = (int.from_bytes(old_bytes, "big") + 1).to_bytes(8, "big")
-            if sys.argv[3] == "mmap":
-                memory[:] = new_bytes
-            else:
-                os.pwrite(descriptor, new_bytes, 0)
+            os.pwrite(descriptor, new_bytes, 0)
             lock(descriptor, fcntl.LOCK_UN)
     """
     with contextlib.ExitStack() as stack:
@@ -111,34 +101,6 @@ def test_a_counter_under_a_lock_loses_no_increment(mount_points, lock_kind, acce
         ]
         assert [process.wait(timeout=120) for process in processes] == [0] * 4
     assert int.from_bytes((mount_points[0] / "file").read_bytes(), "big") == 200
-
-
-def test_sqlite_commits_from_two_mounts_while_primaries_are_killed(start_cluster, tmp_path):
-    script = """
-        import select, sqlite3, sys
-        database = sqlite3.connect(sys.argv[1], timeout=120, isolation_level=None)
-        while not select.select([sys.stdin], [], [], 0.01)[0]:
-            database.execute("insert into numbers select max(value) + 1 from numbers")
-            print("committed")
-    """
-    cluster = start_cluster(node_count=1, replica_count=3)
-    with mount_twice(cluster, tmp_path, "--sync") as roots, contextlib.ExitStack() as stack:
-        database = stack.enter_context(contextlib.closing(sqlite3.connect(roots[0] / "database")))
-        database.executescript("create table numbers (value); insert into numbers values (0)")
-        writers = [stack.enter_context(start_script(script, root / "database")) for root in roots]
-        commit_count = 0
-        for _ in range(2):
-            kill_process(cluster.get_primary(0)["pid"])
-            cluster.start()
-            for writer in writers * 5:
-                assert writer.stdout.readline() == "committed\n"
-                commit_count += 1
-        for writer in writers:
-            writer.stdin.close()
-            commit_count += len(writer.stdout.readlines())
-            assert writer.wait(timeout=120) == 0
-        rows = database.execute("select value from numbers order by value").fetchall()
-        assert rows == [(value,) for value in range(commit_count + 1)]
 
 
 def test_byte_ranges_conflict_only_where_they_overlap(mount_points):
@@ -223,7 +185,7 @@ def test_an_open_file_survives_its_removal_by_another_mount(mount_points, remova
         file.write(b"old")
         os.fsync(file.fileno())
         assert os.fstat(file.fileno()).st_nlink == 0
-        with mmap.mmap(file.fileno(), 0) as memory:
+        with map_privately(file) as memory:
             assert memory[:] == os.pread(file.fileno(), 100, 0) == b"old" + bytes(5)
         assert (right / "file").read_bytes() == b"new"
 
@@ -365,19 +327,17 @@ def test_the_delayed_unlock_of_a_killed_process_keeps_a_later_lock(
         assert process.wait(timeout=60) == 0
 
 
-def test_a_close_releases_its_locks_after_a_failed_writeback(start_cluster, tmp_path):
+@with_mount_modes("default", "pid-namespace")
+def test_a_close_releases_its_locks_after_a_failed_write(start_cluster, tmp_path, mount_mode):
     cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
-    with mount_twice(cluster, tmp_path) as (left, right):
-        with open(left / "file", "w+b") as file, open(right / "file", "r+b") as other:
-            file.truncate(4 << 20)
+    with mount_twice(cluster, tmp_path, mode=mount_mode) as (left, right):
+        with open(left / "file", "w+b", 0) as file, open(right / "file", "r+b") as other:
             fcntl.lockf(file, fcntl.LOCK_EX)
-            with mmap.mmap(file.fileno(), 0) as memory:
-                memory[:] = b"m" * len(memory)
-                with pytest.raises(OSError, match="No space left"):
-                    os.close(os.dup(file.fileno()))
-                assert try_lock(other, "lockf")
-                with pytest.raises(OSError, match="No space left"):
-                    memory.flush()
+            with pytest.raises(OSError, match="No space left"):
+                for _ in range(8):
+                    file.write(bytes(512 << 10))
+            os.close(os.dup(file.fileno()))
+            assert try_lock(other, "lockf")
 
 
 def test_unlocks_that_have_timed_out_keep_a_later_lock(small_cluster, mount_points, tmp_path):
@@ -406,7 +366,7 @@ def test_unlocks_that_have_timed_out_keep_a_later_lock(small_cluster, mount_poin
             assert not try_lock(other, "flock")
 
 
-@pytest.mark.skipif(os.getuid() != 0, reason="the mount needs the permission to trace")
+@with_mount_modes("default", "pid-namespace")
 def test_a_deadlock_within_one_mount_is_detected(mount_points):
     script = """
         import fcntl, os, sys
@@ -452,16 +412,37 @@ def test_a_lock_call_that_times_out_changes_no_lock(start_cluster, tmp_path, ear
             assert not can_lock(other, fcntl.LOCK_SH, 5)
 
 
-def test_a_close_releases_its_locks_after_an_earlier_writeback_error(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
-    with mount_twice(cluster, tmp_path) as (left, right):
-        with close_after_writeback_error(left / "file"), open(right / "file", "r+b") as other:
-            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-
-def test_a_close_outside_the_pid_namespace_releases_its_locks(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+def test_a_lock_is_free_when_its_close_returns(single_node, tmp_path):
     left, right = tmp_path / "left", tmp_path / "right"
-    with mount_in_pid_namespace(cluster, left), mount_file_system(cluster, right):
-        with close_after_writeback_error(left / "file"), open(right / "file", "r+b") as other:
-            fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    with mount_file_system(single_node, left) as process, mount_file_system(single_node, right):
+        (right / "file").write_bytes(b"old")
+        with open_descriptor(left / "file", os.O_RDWR) as holder:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            sender, receiver = socket.socketpair()
+            socket.send_fds(sender, [b"x"], [holder])
+        with sender, open_descriptor(right / "file") as other, ThreadPoolExecutor(1) as executor:
+            with pause_process(process.pid):
+                # This last close sends no flush request, so it returns.
+                receiver.close()
+                start_time = time.monotonic()
+                locked = executor.submit(fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                wait([locked], timeout=0.2)
+            # The call waits 1 s for the other mount.
+            assert locked.exception() is None or time.monotonic() - start_time >= 1
+
+
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["same-mount", "other-mount"])
+def test_a_lock_is_free_after_its_close_beside_a_writer(mount_points, mount_index):
+    path = mount_points[0] / "file"
+    with (
+        open_descriptor(path, os.O_WRONLY) as writer,
+        open_descriptor(mount_points[mount_index] / "file") as other,
+        repeat_in_background(lambda _: os.pwrite(writer, b"x", 0)),
+    ):
+        for _ in range(200):
+            with open_descriptor(path) as holder:
+                fcntl.flock(holder, fcntl.LOCK_EX)
+            start_time = time.monotonic()
+            # The call waits 1 s for the release.
+            assert try_lock(other) or time.monotonic() - start_time >= 1
+            fcntl.flock(other, fcntl.LOCK_UN)

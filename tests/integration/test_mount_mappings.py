@@ -1,90 +1,157 @@
-"""Shared mappings of a file that another mount changes."""
+"""No mapping can change a file, and each follows the changes that its mount has seen."""
 
 import contextlib
-import ctypes
+import errno
 import fcntl
 import mmap
 import os
-import resource
-import subprocess
-import time
 
 import pytest
 from local_cluster import wait_until
 from mounts import (
+    MOUNT_MODES,
+    assert_io_error,
     make_directory_on_node,
     mount_file_system,
     mount_twice,
     open_descriptor,
     pause_process,
+    repeat_in_background,
     requires_fuse,
+    with_mount_modes,
 )
+from system_calls import get_error_number, map_for_reading, map_privately
 
 pytestmark = requires_fuse
-FILE_BYTES = 10000
+# A periodic refresh can hide a bug in one round, but not in all.
+ROUND_COUNT = 20
+# Each function takes the path and a writable descriptor of the mapped file.
+REFRESHES = {
+    "open": lambda path, _: open(path).close(),
+    "stat": lambda path, _: path.stat(),
+    "fstat": lambda _, descriptor: os.fstat(descriptor),
+    "read": lambda _, descriptor: os.pread(descriptor, 1, 0),
+    "write": lambda _, descriptor: os.pwrite(descriptor, b"w", 0),
+    "lock": lambda _, descriptor: fcntl.flock(descriptor, fcntl.LOCK_EX),
+}
+with_each_mapping = pytest.mark.parametrize("mount_mode, file_mode, flags", [
+    pytest.param("default", 0o644, mmap.MAP_PRIVATE, id="private"),
+    pytest.param("default", 0o444, mmap.MAP_SHARED, id="read-only-file"),
+    pytest.param("pid-namespace", 0o444, mmap.MAP_SHARED, id="pid-namespace"),
+    pytest.param("page-cache", 0o644, mmap.MAP_SHARED, id="page-cache"),
+])
 
 
-@pytest.fixture(params=[[], ["--page-cache"]], ids=["default", "page-cache"])
-def mapped_file(start_cluster, tmp_path, request):
-    """Yields a mapping of a sparse file, its descriptor, and a descriptor on another mount."""
-    cluster = start_cluster(node_count=1, replica_count=1)
-    with mount_twice(cluster, tmp_path, *request.param) as (left, right):
-        with open_descriptor(left / "file", os.O_RDWR | os.O_CREAT) as local:
-            os.ftruncate(local, FILE_BYTES)
-            with mmap.mmap(local, 0) as memory, open_descriptor(right / "file", os.O_RDWR) as other:
-                yield memory, local, other
+@pytest.fixture
+def mapped_file(file_paths, file_mode, flags):
+    """Yields the result of map_for_reading, and a writable descriptor on each mount."""
+    left, right = file_paths
+    with open_descriptor(left, os.O_RDWR) as local, open_descriptor(right, os.O_RDWR) as other:
+        os.write(local, b"old")
+        left.chmod(file_mode)
+        with open_descriptor(left) as reader, map_for_reading(reader, 1 << 20, flags) as load_bytes:
+            yield load_bytes, local, other
 
 
-def test_a_writeback_keeps_the_bytes_of_another_mount(mapped_file):
-    memory, _, other = mapped_file
-    expected = bytearray(FILE_BYTES)
-    for value in [1, 2, 0]:
-        for offset in [0, 4095, FILE_BYTES - 3]:
-            memory[offset] = memory[offset + 2] = value
-            os.pwrite(other, bytes([value + 10]), offset + 1)
-            expected[offset:offset + 3] = [value, value + 10, value]
-        memory.flush()
-        assert os.pread(other, 2 * FILE_BYTES, 0) == expected
+@with_mount_modes(*MOUNT_MODES)
+@pytest.mark.parametrize("file_mode", [0o644, 0o444], ids=oct)
+def test_a_shared_mapping_of_a_writable_descriptor_gives_enodev(mount_points, file_mode):
+    descriptor = os.open(mount_points[0] / "file", os.O_RDWR | os.O_CREAT, file_mode)
+    with open(descriptor, "r+b", buffering=0) as file:
+        file.write(b"old")
+        for access in [mmap.ACCESS_WRITE, mmap.ACCESS_READ]:
+            assert get_error_number(mmap.mmap, descriptor, 0, access=access) == errno.ENODEV
 
 
-@pytest.mark.parametrize("length", [1, 4096])
-def test_a_mapping_can_restore_the_bytes_before_a_write(mapped_file, length):
-    memory, local, other = mapped_file
-    assert memory[0] == 0
-    os.pwrite(local, b"w" * length, 0)
-    memory[:length] = bytes(length)
-    memory.flush()
-    assert os.pread(other, FILE_BYTES, 0) == bytes(FILE_BYTES)
+@with_mount_modes("default", "page-cache")
+def test_only_page_cache_allows_a_shared_mapping_of_a_writable_file(file_paths, mount_mode):
+    file_paths[1].write_bytes(b"old")
+    with open_descriptor(file_paths[0]) as reader:
+        error_number = get_error_number(mmap.mmap, reader, 0, prot=mmap.PROT_READ)
+    assert error_number == (0 if mount_mode == "page-cache" else errno.ENODEV)
 
 
-@pytest.mark.parametrize("refresh_size", [os.fstat, os.utime])
-def test_a_writeback_keeps_the_append_of_another_mount(mapped_file, refresh_size):
-    memory, local, other = mapped_file
-    os.pwrite(other, b"first", FILE_BYTES)
-    memory[-1:] = b"m"
-    os.pwrite(other, b"second", FILE_BYTES + 5)
-    refresh_size(local)
-    memory.flush()
-    assert os.pread(other, 100, FILE_BYTES - 1) == b"mfirstsecond"
+def test_the_mount_logs_the_reason_of_enodev_once(single_node, tmp_path):
+    root, log_path = tmp_path / "mount", tmp_path / "log"
+    with open(log_path, "w") as log_file, mount_file_system(single_node, root, stderr=log_file):
+        for name in ["first", "second"]:
+            with open(root / name, "w+b", buffering=0) as file:
+                file.write(b"old")
+                assert get_error_number(mmap.mmap, file.fileno(), 0) == errno.ENODEV
+    lines = log_path.read_text().splitlines()
+    assert len([line for line in lines if "MAP_SHARED" in line and "ENODEV" in line]) == 1
 
 
-def test_a_writeback_keeps_the_truncation_of_another_mount(mapped_file):
-    memory, _, other = mapped_file
-    memory[:] = b"m" * FILE_BYTES
-    os.ftruncate(other, 3)
-    memory.flush()
-    assert os.pread(other, FILE_BYTES, 0) == b"mmm"
+def test_a_store_into_a_private_mapping_changes_no_file(file_paths):
+    left, right = file_paths
+    right.write_bytes(b"old")
+    with open(left, "r+b") as file, map_privately(file) as memory:
+        memory[:] = b"own"
+        os.fsync(file)
+        assert right.read_bytes() == b"old"
+        with open(right, "r+b") as other:
+            other.write(b"new")
+        assert (file.read(), memory[:]) == (b"new", b"own")
 
 
-def test_an_unavailable_node_does_not_stop_the_refresh_of_other_mappings(start_cluster, tmp_path):
+@with_each_mapping
+def test_a_mapping_shows_a_change_after_any_call_on_its_file(file_paths, mapped_file):
+    load_bytes, local, other = mapped_file
+    for index, name in enumerate(list(REFRESHES) * ROUND_COUNT, 1):
+        value, end_offset = bytes([index]), index * mmap.PAGESIZE
+        os.pwrite(other, value, 1)
+        os.pwrite(other, value, end_offset)
+        REFRESHES[name](file_paths[0], local)
+        assert (load_bytes(1, 1), load_bytes(1, end_offset)) == (value, value), name
+
+
+@with_each_mapping
+def test_a_mapping_shows_a_truncation_and_an_extension(mapped_file):
+    load_bytes, local, other = mapped_file
+    for _ in range(ROUND_COUNT):
+        os.pwrite(local, b"old", 0)
+        assert load_bytes(3) == b"old"
+        os.ftruncate(other, 1)
+        os.ftruncate(other, 3)
+        os.fstat(local)
+        assert load_bytes(3) == b"o\0\0"
+
+
+@with_each_mapping
+def test_a_mapping_shows_each_write_beside_a_local_writer_and_page_faults(mapped_file):
+    load_bytes, local, other = mapped_file
+    os.ftruncate(local, 10000)
+    with repeat_in_background(lambda _: os.pwrite(local, b"x", 0)):
+        with repeat_in_background(lambda _: load_bytes(1, 9000)):
+            for value in range(200):
+                os.pwrite(other, bytes([value]), 9000)
+                os.fstat(local)
+                assert load_bytes(1, 9000) == bytes([value])
+
+
+@with_each_mapping
+def test_a_mapping_shows_a_write_through_a_hard_link_at_once(file_paths, mapped_file):
+    link = file_paths[0].with_name("link")
+    os.link(file_paths[0], link)
+    link.chmod(0o644)
+    with open_descriptor(link, os.O_WRONLY) as writer:
+        for index in range(1, ROUND_COUNT):
+            data = bytes([index]) * index * 1000
+            os.pwrite(writer, data, 0)
+            assert mapped_file[0](len(data)) == data
+
+
+def test_an_idle_shared_mapping_follows_writes_while_another_node_is_paused(
+    start_cluster, tmp_path
+):
     cluster = start_cluster(node_count=2, replica_count=1)
-    with contextlib.ExitStack() as stack:
-        left, right = stack.enter_context(mount_twice(cluster, tmp_path, "--timeout", "1000s"))
+    options = ["--timeout", "1000s", "--page-cache"]
+    with mount_twice(cluster, tmp_path, *options) as (left, right), contextlib.ExitStack() as stack:
         mappings = []
         for path in [left / "file", make_directory_on_node(left / "directory", 1) / "file"]:
             path.write_bytes(b"0")
-            descriptor = stack.enter_context(open_descriptor(path, os.O_RDWR))
-            mappings.append(stack.enter_context(mmap.mmap(descriptor, 0)))
+            descriptor = stack.enter_context(open_descriptor(path))
+            mappings.append(stack.enter_context(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)))
             assert mappings[-1][:] == b"0"
         writer = stack.enter_context(open_descriptor(right / "file", os.O_WRONLY))
         with pause_process(cluster.get_primary(1)["pid"]):
@@ -93,109 +160,42 @@ def test_an_unavailable_node_does_not_stop_the_refresh_of_other_mappings(start_c
                 wait_until(lambda: mappings[0][:] == data, "the new byte in the mapping")
 
 
-def is_page_resident(memory, offset):
-    state = ctypes.c_ubyte()
-    address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(memory, offset)))
-    assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(state)) == 0
-    return state.value & 1 == 1
+def test_a_mount_that_has_lost_its_locks_drops_stale_pages(single_node, tmp_path):
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    options = ["--client-timeout", "1s", "--page-cache"]
+    with (
+        mount_file_system(single_node, left.parent, *options) as mount,
+        mount_file_system(single_node, right.parent),
+        open(right, "w+b", buffering=0) as other,
+        contextlib.ExitStack() as stack,
+    ):
+        other.write(b"old")
+        local = os.open(left, os.O_RDONLY)
+        stack.callback(get_error_number, os.close, local)
+        fcntl.flock(local, fcntl.LOCK_EX)
+        load_bytes = stack.enter_context(map_for_reading(local, 3))
+        assert load_bytes(3) == b"old"
+        with pause_process(mount.pid):
+            fcntl.flock(other, fcntl.LOCK_EX)
+            os.pwrite(other.fileno(), b"new", 0)
+        wait_until(lambda: load_bytes(3) != b"old", "the drop of the page")
+        assert_io_error(os.pread, local, 3, 0)
+        assert os.pwrite(other.fileno(), b"end", 0) == 3
 
 
-def test_the_limit_on_writable_pages_drops_only_the_oldest(start_cluster, tmp_path):
-    cluster, left = start_cluster(node_count=1, replica_count=1), tmp_path / "left"
-    with mount_file_system(cluster, left) as process:
-        # A sixteenth of this is 256 MiB.
-        resource.prlimit(process.pid, resource.RLIMIT_DATA, (4 << 30, 4 << 30))
-        with open(left / "file", "w+b") as file:
-            file.truncate(260 << 20)
-            with mmap.mmap(file.fileno(), 0) as memory:
-                assert not any(memory[::mmap.PAGESIZE])
-                wait_until(lambda: not is_page_resident(memory, 0), "the drop of the first page")
-                # An invalidation of the whole file would reach the later pages meanwhile.
-                time.sleep(0.5)
-                assert is_page_resident(memory, 200 << 20)
-    report = cluster.run_json("fs", "check")
-    assert report["consistent"] and report["unlinked_inode_count"] == 0
-
-
-@pytest.mark.skipif(os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE < 6 << 30, reason="needs 6 GiB")
-def test_a_large_writable_mapping_stays_cached(start_cluster, tmp_path):
-    with mount_twice(start_cluster(node_count=1, replica_count=1), tmp_path) as (left, _):
-        with open(left / "file", "w+b") as file:
-            file.truncate(320 << 20)
-            with mmap.mmap(file.fileno(), 0) as memory:
-                assert not any(memory[::mmap.PAGESIZE])
-                # The mount applies its limit every 100 ms.
-                time.sleep(0.5)
-                assert is_page_resident(memory, 0)
-
-
-def test_a_writeback_does_not_drop_the_pages_of_its_mount(start_cluster, tmp_path):
-    """A read call whose buffer is in a dropped page would lose its bytes."""
-    with mount_twice(start_cluster(node_count=1, replica_count=1), tmp_path) as (left, _):
-        (left / "file").write_bytes(b"old")
-        with open(left / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-            memory[:] = b"new"
-            memory.flush()
-            os.fstat(file.fileno())
-            os.utime(file.fileno(), ns=(5, 5))
-            assert (left / "file").read_bytes() == b"new"
-            assert is_page_resident(memory, 0)
-
-
-def test_a_lock_of_another_file_refreshes_a_writable_mapping(mapped_file, tmp_path):
-    memory, _, other = mapped_file
-    with open(tmp_path / "left/lock", "wb") as lock_file:
-        for _ in range(10):
-            os.pwrite(other, b"other", 0)
-            start_time = time.monotonic()
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
-            # The mount waits 1 s for the other files.
-            has_timed_out = time.monotonic() - start_time >= 1
-            memory[:5] = b"local"
-            memory.flush()
-            assert os.pread(other, 5, 0) == b"local" or has_timed_out
-
-
-def test_a_writeback_keeps_a_time_that_was_set_after_the_store(mapped_file):
-    memory, local, other = mapped_file
-    for value in range(1, 10):
-        memory[0] = memory[-1] = value
-        os.utime(local, ns=(5, 5))
-        memory.flush()
-        assert os.fstat(other).st_mtime_ns == 5
-        assert os.pread(other, 1, FILE_BYTES - 1) == bytes([value])
-        os.utime(local, ns=(5, 5))
-        memory[1] = value
-        memory.flush()
-        assert os.fstat(other).st_mtime_ns > 5
-
-
-@pytest.mark.parametrize("has_lock", [False, True])
-def test_a_failed_writeback_is_reported_although_a_child_closes_the_file(
-    start_cluster, tmp_path, has_lock
-):
-    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
-    with mount_file_system(cluster, tmp_path / "mount"):
-        file = open(tmp_path / "mount/file", "w+b", buffering=0)
-        file.truncate(4 << 20)
-        with mmap.mmap(file.fileno(), 0) as memory:
-            fcntl.flock(file, fcntl.LOCK_EX if has_lock else fcntl.LOCK_UN)
-            memory[:] = b"m" * len(memory)
-            subprocess.run(["true"], check=True)
-            for call in [lambda: fcntl.flock(file, fcntl.LOCK_UN)] * has_lock + [file.close]:
-                with pytest.raises(OSError, match="No space left"):
-                    call()
-
-
-def test_an_unlock_of_a_read_only_descriptor_reports_a_failed_writeback(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
-    path = tmp_path / "mount/file"
-    with mount_file_system(cluster, path.parent), open(path, "w+b") as file:
-        file.truncate(4 << 20)
-        with mmap.mmap(file.fileno(), 0) as memory:
-            lock = os.open(path, os.O_RDONLY)
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            memory[:] = b"m" * len(memory)
-            with pytest.raises(OSError, match="No space left"):
-                fcntl.flock(lock, fcntl.LOCK_UN)
-        os.close(lock)
+@with_mount_modes("default", "page-cache")
+def test_a_private_mapping_can_be_the_buffer_of_calls_on_its_own_file(file_paths):
+    """The kernel splits these calls, and faults their pages in while it holds the inode's lock."""
+    data = os.urandom((1 << 20) + 10000)
+    file_paths[1].write_bytes(data * 2 + b"-")
+    with (
+        open(file_paths[0], "r+b") as file,
+        open_descriptor(file_paths[1], os.O_RDWR) as other,
+        repeat_in_background(lambda _: os.pwrite(other, b"x", 2 * len(data))),
+    ):
+        for _ in range(5):
+            with map_privately(file, len(data)) as memory:
+                assert os.pwrite(file.fileno(), memory, len(data)) == len(data)
+                assert os.preadv(file.fileno(), [memory], 5) == len(data)
+                is_equal = memory[:] == data[5:] + data[:5]
+                assert is_equal

@@ -1,20 +1,14 @@
 """Permissions that another mount changes are enforced at once."""
 
-import concurrent.futures
 import contextlib
 import os
-import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from known_bugs import expect_known_bug
-from mounts import (
-    mount_file_system,
-    mount_in_pid_namespace,
-    mount_twice,
-    requires_fuse,
-    start_script,
-)
+from local_cluster import run_program
+from mounts import mount_twice, open_descriptor, requires_fuse, start_script
 
 pytestmark = [
     requires_fuse,
@@ -23,10 +17,9 @@ pytestmark = [
 USER_ID, SUPPLEMENTARY_GROUP_ID = 1000, 2000
 
 
-@pytest.fixture
-def mount_points(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=1, replica_count=1)
-    with mount_twice(cluster, tmp_path, "--allow-other") as (left, right):
+@pytest.fixture(params=["default", "pid-namespace"])
+def mount_points(single_node, tmp_path, request):
+    with mount_twice(single_node, tmp_path, "--allow-other", mode=request.param) as (left, right):
         (left / "file").touch()
         (left / "file").chmod(0o666)
         yield left, right
@@ -146,7 +139,7 @@ def race_with_chmod(left, right, setup, statement):
     with (
         start_user(left) as run_as_user,
         open(right / "file") as file,
-        concurrent.futures.ThreadPoolExecutor(1) as executor,
+        ThreadPoolExecutor(1) as executor,
     ):
         assert run_as_user("file = os.open('file', os.O_WRONLY)") == "OK"
         modes, results = set(), set()
@@ -169,17 +162,14 @@ def race_with_chmod(left, right, setup, statement):
 def test_clearing_the_set_id_bits_undoes_no_racing_chmod(mount_points, setup, statement):
     modes, results = race_with_chmod(*mount_points, setup, statement)
     assert modes == {0o600}
-    assert results <= {"OK", "EPERM"}
-    with expect_known_bug("KILL1", is_race=True):
-        assert "EPERM" not in results
+    assert results == {"OK"}
 
 
 def test_a_fallocate_by_the_owner_undoes_no_racing_chmod(mount_points):
     left, right = mount_points
     os.chown(right / "file", USER_ID, USER_ID)
     modes, _ = race_with_chmod(left, right, "os.fstat(file)", "os.posix_fallocate(file, 0, 1)")
-    with expect_known_bug("KILL6", is_race=True):
-        assert modes == {0o600}
+    assert modes == {0o600}
 
 
 def test_a_create_that_races_those_of_another_user_opens_a_file(mount_points):
@@ -192,18 +182,61 @@ def test_a_create_that_races_those_of_another_user_opens_a_file(mount_points):
                 os.close(os.open(right / "new", os.O_CREAT | os.O_WRONLY))
 
 
-def test_an_untraced_caller_with_cap_fowner_can_set_the_times(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=1, replica_count=1)
-    left, right = tmp_path / "left", tmp_path / "right"
+def test_a_caller_with_cap_fowner_can_set_the_times(mount_points):
+    left, right = mount_points
     command = ["setpriv", f"--reuid={USER_ID}", "--inh-caps=+fowner", "--ambient-caps=+fowner"]
-    command += ["touch", "--no-create", "--date=@5", "file"]
-    with (
-        mount_in_pid_namespace(cluster, left, extra_options=["--allow-other"]),
-        mount_file_system(cluster, right),
-    ):
-        (left / "file").touch()
-        subprocess.run(command, cwd=left, check=True)
-        (right / "file").chmod(0o604)
-        exit_code = subprocess.run(command, cwd=left).returncode
-    with expect_known_bug("NEXT2"):
-        assert exit_code == 0
+    for mode in [0o666, 0o604]:
+        (right / "file").chmod(mode)
+        run_program(*command, "touch", "--no-create", f"--date=@{mode}", "file", directory=left)
+        assert (right / "file").stat().st_mtime == mode
+
+
+@pytest.mark.parametrize("statement", [
+    "os.listdir('directory')",
+    "os.stat('directory/file')",
+    "os.stat('file', dir_fd=directory)",
+    "os.mknod(os.urandom(8).hex(), dir_fd=directory)",
+])
+def test_each_chmod_of_a_directory_is_enforced_beside_its_other_users(mount_points, statement):
+    """The kernel discards an attribute reply that another reply or a local update overtakes."""
+    left, right = mount_points
+    (right / "directory").mkdir()
+    (right / "directory/file").touch()
+    os.chown(right / "directory", 0, SUPPLEMENTARY_GROUP_ID)
+    with start_user(left) as run_as_user, contextlib.ExitStack() as stack:
+        assert run_as_user("directory = os.open('directory', os.O_RDONLY)") == "OK"
+        loads = ["os.stat('directory')"] * 2 + ["os.mkdir('directory/x'); os.rmdir('directory/x')"]
+        for load in loads:
+            assert stack.enter_context(start_user(left, 0))(f"repeat_statements({load!r})") == "OK"
+        for mode, expected in [(0o770, "OK"), (0o707, "EACCES")] * 150:
+            (right / "directory").chmod(mode)
+            assert run_as_user(statement) == expected
+
+
+@pytest.mark.parametrize("changed_path", ["right/file", "left/link"])
+def test_each_chmod_of_a_file_is_enforced_beside_its_other_users(
+    mount_points, tmp_path, changed_path
+):
+    left, _ = mount_points
+    os.chown(left / "file", 0, SUPPLEMENTARY_GROUP_ID)
+    os.link(left / "file", left / "link")
+    with start_user(left) as run_as_user, contextlib.ExitStack() as stack:
+        for load in ["os.fstat(file)", "os.pread(file, 1, 0)", "os.pwrite(file, b'x', 0)"]:
+            run_as_root = stack.enter_context(start_user(left, 0))
+            assert run_as_root("file = os.open('file', os.O_RDWR)") == "OK"
+            assert run_as_root(f"repeat_statements({load!r})") == "OK"
+        for mode, expected in [(0o660, "OK"), (0o606, "EACCES")] * 150:
+            (tmp_path / changed_path).chmod(mode)
+            assert run_as_user("open('file').close()") == expected
+
+
+def test_a_reader_that_sees_a_truncation_changes_no_attribute(mount_points):
+    left, right = (root / "file" for root in mount_points)
+    right.write_bytes(b"data")
+    with open_descriptor(left) as descriptor:
+        os.truncate(right, 1)
+        right.chmod(0o6777)
+        expected = right.stat()
+        assert os.pread(descriptor, 4, 0) == b"d" and os.lseek(descriptor, 0, os.SEEK_END) == 1
+        for status in [os.fstat(descriptor), right.stat()]:
+            assert (status, status.st_ctime_ns) == (expected, expected.st_ctime_ns)

@@ -1,6 +1,7 @@
 """The kernel has the size that another mount set, although it discards racing attribute replies."""
 
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
@@ -8,52 +9,48 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import wait_until
-from mounts import (
-    list_stale_sizes_of_untraced_caller,
-    mount_twice,
-    open_descriptor,
-    read_with_sendfile,
-    requires_fuse,
-    skip_without_file_handles,
-    start_script,
-)
+from mounts import open_descriptor, requires_fuse, start_script, with_mount_modes
+from system_calls import map_for_reading, map_privately, read_kernel_size, read_with_sendfile
 
-pytestmark = requires_fuse
+pytestmark = [requires_fuse, with_mount_modes("default", "page-cache", "pid-namespace")]
 ROUND_COUNT = 100
-# Arguments: the path, and a statement to repeat.
+# Arguments: the path, and a statement to repeat. A page fill may give ESTALE after a truncation.
 LOOP_SCRIPT = """
-    import fcntl, mmap, os, sys
-    descriptor = os.open(sys.argv[1], os.O_RDWR)
+    import errno, fcntl, mmap, os, sys
+    descriptor, reader = os.open(sys.argv[1], os.O_RDWR), os.open(sys.argv[1], os.O_RDONLY)
     sink = os.open(os.devnull, os.O_WRONLY)
     statement = compile(sys.argv[2], "statement", "exec")
     print("opened")
     while True:
-        exec(statement)
+        try:
+            exec(statement)
+        except OSError as error:
+            assert error.errno == errno.ESTALE and "sendfile" in sys.argv[2]
 """
 STATEMENTS = {
     "write": "os.pwrite(descriptor, b'h', 0)",
-    "map": "mmap.mmap(descriptor, 1)[0]",
-    "sendfile": "os.sendfile(sink, descriptor, 0, 1 << 20)",
+    "map": "mmap.mmap(descriptor, 1, mmap.MAP_PRIVATE)[0]",
+    "sendfile": "os.sendfile(sink, reader, 0, 1 << 20)",
     "fstat": "os.fstat(descriptor)",
     "lock": "[fcntl.lockf(descriptor, mode, 1, 1) for mode in (fcntl.LOCK_SH, fcntl.LOCK_UN)]",
 }
 
 
-@pytest.fixture(params=[[], ["--page-cache"]], ids=["default", "page-cache"])
-def file_paths(start_cluster, tmp_path, request):
-    cluster = start_cluster(node_count=1, replica_count=1)
-    with mount_twice(cluster, tmp_path, *request.param) as (left, right):
-        (left / "file").write_bytes(b"header")
-        yield left / "file", right / "file"
+@pytest.fixture(autouse=True)
+def write_header(file_paths):
+    file_paths[0].write_bytes(b"header")
 
 
 @contextlib.contextmanager
 def repeat_statements(path, *names):
     with contextlib.ExitStack() as stack:
-        for name in names:
+        processes = {}
+        for index, name in enumerate(names):
             process = stack.enter_context(start_script(LOOP_SCRIPT, path, STATEMENTS[name]))
             assert process.stdout.readline() == "opened\n"
+            processes[index, name] = process
         yield
+        assert {key: item.poll() for key, item in processes.items()} == dict.fromkeys(processes)
 
 
 def test_an_open_sees_each_append_beside_a_local_writer(file_paths):
@@ -101,29 +98,18 @@ def test_lseek_sees_each_truncation_without_a_lock(file_paths):
                 assert os.lseek(descriptor, 0, os.SEEK_END) == size
 
 
-def test_lseek_outside_the_pid_namespace_sees_each_truncation(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=1, replica_count=1)
-    assert list_stale_sizes_of_untraced_caller(cluster, tmp_path, may_open_handles=True) == []
-
-
-def test_an_append_starts_at_the_size_after_a_truncation(file_paths):
+def test_lseek_in_a_removed_file_gives_no_size_from_before_a_truncation(file_paths, mount_mode):
     left, right = file_paths
-    with open_descriptor(left, os.O_WRONLY | os.O_APPEND) as descriptor:
-        os.truncate(right, 2)
-        # Like sendfile, this call uses the kernel's size without a request for it.
-        os.write(descriptor, b"x")
-        assert os.lseek(descriptor, 0, os.SEEK_CUR) == 3
-
-
-def test_an_append_starts_at_the_size_after_its_opener_has_exited(file_paths):
-    skip_without_file_handles()
-    left, right = file_paths
-    with ThreadPoolExecutor(1) as executor:
-        file = executor.submit(open, left, "ab", buffering=0).result()
-    with file:
-        os.truncate(right, 2)
-        file.write(b"x")
-        assert file.tell() == 3
+    with open_descriptor(left, os.O_RDWR) as local, open_descriptor(right, os.O_RDWR) as other:
+        with repeat_statements(left, "write", "lock", "fstat"):
+            left.unlink()
+            for size in range(ROUND_COUNT, 0, -1):
+                os.ftruncate(other, size)
+                try:
+                    assert os.lseek(local, 0, os.SEEK_END) == size
+                except OSError as error:
+                    assert (error.errno, mount_mode) == (errno.ESTALE, "pid-namespace")
+                assert os.fstat(local).st_size == len(os.pread(local, 1000, 0)) == size
 
 
 def test_a_mapping_has_its_own_mounts_append_beside_other_users(file_paths):
@@ -131,14 +117,10 @@ def test_a_mapping_has_its_own_mounts_append_beside_other_users(file_paths):
     statements = ["sendfile", "lock"]
     with repeat_statements(left, *statements), repeat_statements(right, *statements):
         with open_descriptor(left, os.O_RDWR) as descriptor:
-            os.ftruncate(descriptor, 1 << 20)
-            with mmap.mmap(descriptor, 0) as memory:
-                os.ftruncate(descriptor, 0)
+            with map_for_reading(descriptor, 1 << 20, mmap.MAP_PRIVATE) as load_bytes:
                 for offset in range(0, 2 * ROUND_COUNT * 300, 300):
                     os.pwrite(descriptor, b"x" * 300, offset)
-                    assert memory[offset] == ord("x")
-                    memory[offset] = 0
-                    memory.flush()
+                    assert load_bytes(300, offset) == b"x" * 300
                     os.fstat(descriptor)
 
 
@@ -152,7 +134,7 @@ def test_an_idle_descriptor_gets_the_size_after_an_append(file_paths):
 def test_a_lock_holder_sees_a_truncation_after_it_has_used_a_mapping(file_paths):
     left, right = file_paths
     os.truncate(left, 1 << 20)
-    with open(left, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 6) as memory:
+    with open(left, "r+b", buffering=0) as file, map_privately(file, 6) as memory:
         os.truncate(right, 1 << 19)
         fcntl.flock(file, fcntl.LOCK_EX)
         file.write(memory[:])
@@ -162,10 +144,61 @@ def test_a_lock_holder_sees_a_truncation_after_it_has_used_a_mapping(file_paths)
 def test_a_lock_holder_sees_an_append_after_a_short_read_of_a_page(file_paths):
     left, right = file_paths
     os.truncate(left, 1 << 20)
-    with open(left, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 6) as memory:
+    with open(left, "r+b", buffering=0) as file, map_privately(file, 6) as memory:
         os.truncate(right, 6)
         assert memory[:] == b"header"
         with open(right, "ab") as appender:
             appender.write(b"record")
         fcntl.flock(file, fcntl.LOCK_EX)
         assert read_with_sendfile(file.fileno()) == b"headerrecord"
+
+
+def test_sendfile_ends_at_the_size_after_an_append_races_a_truncation(file_paths, mount_mode):
+    left, right = file_paths
+    with (
+        open_descriptor(right, os.O_RDWR) as other,
+        open_descriptor(left, os.O_WRONLY | os.O_APPEND) as appender,
+        open_descriptor(left) as reader,
+        repeat_statements(left, "sendfile"),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        for _ in range(30):
+            os.pwrite(other, b"x" * 5000, 0)
+            truncation = executor.submit(os.ftruncate, other, 1)
+            os.write(appender, b"append")
+            truncation.result()
+            size = os.fstat(reader if mount_mode == "page-cache" else other).st_size
+            assert len(read_with_sendfile(reader)) == size
+
+
+def test_the_kernel_size_covers_an_append_that_raced_another(file_paths):
+    with open(file_paths[0], "a+b") as left, open(file_paths[1], "a+b") as right:
+        descriptors, records = [left.fileno(), right.fileno()], [b"L", b"R"]
+        with ThreadPoolExecutor(2) as executor:
+            for _ in range(4 * ROUND_COUNT):
+                assert list(executor.map(os.write, descriptors, records)) == [1, 1]
+                sizes = list(map(read_kernel_size, descriptors))
+                data = os.pread(descriptors[1], 1000, 0)
+                for record, size in zip(records, sizes):
+                    assert data.rindex(record) < size <= len(data)
+
+
+def test_a_late_reply_to_utime_undoes_no_extension(file_paths):
+    script = """
+        import os, sys
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+        os.nice(10 if sys.argv[1] else 0)
+        print("started")
+        while True:
+            if sys.argv[1]:
+                os.utime(sys.argv[1])
+    """
+    left, right = file_paths
+    with open_descriptor(left) as local, contextlib.ExitStack() as stack:
+        # The busy processes delay the one that calls utime.
+        for path in ["", "", "", left]:
+            assert stack.enter_context(start_script(script, path)).stdout.readline() == "started\n"
+        for size in range(7, 7 + ROUND_COUNT):
+            assert read_kernel_size(local) == size - 1
+            os.truncate(right, size)
+            assert os.fstat(local).st_size == read_kernel_size(local) == size
