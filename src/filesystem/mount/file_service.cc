@@ -10,8 +10,13 @@ namespace {
 
 // The kernel's __FMODE_EXEC, among the flags of the open that execve makes.
 constexpr int kExecuteFlag = 0x20;
-constexpr uint32_t kWritePermissionBits = S_IWUSR | S_IWGRP | S_IWOTH;
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(500);
+// Thousands of mounts map the same read-only libraries, which almost never change.
+constexpr uint64_t kReadOnlyRefreshFactor = 20;
+
+bool is_read_only(const Node& node) {
+  return (node.inode->attributes.mode & (S_IWUSR | S_IWGRP | S_IWOTH)) == 0;
+}
 
 fs::OpenAccess get_open_access(int open_flags) {
   if ((open_flags & kExecuteFlag) != 0) return fs::OpenAccess::kExecute;
@@ -31,8 +36,7 @@ OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::O
   if (handle.is_writable) ++node->writable_handle_count;
   if (node->lookup_count > 0) node->inode->watched_node_ids.insert(node->id);
   const bool is_cached =
-      !handle.is_writable && (context_.options.uses_page_cache ||
-                              (node->inode->attributes.mode & kWritePermissionBits) == 0);
+      !handle.is_writable && (context_.options.uses_page_cache || is_read_only(*node));
   if (is_cached) cached_handle_ids_.insert(last_handle_id_);
   // mmap sends no request, so the mount cannot log the failure itself.
   if (!is_cached && handle.is_readable && !std::exchange(has_logged_mapping_limit_, true)) {
@@ -109,16 +113,17 @@ Task<> FileService::read_file(Request& request, FuseNodeId node_id, uint64_t off
   co_return kDone;
 }
 
-fs::WriteMode FileService::select_write_mode(const Handle& handle, uint64_t offset,
-                                             int open_flags) {
+fs::Result<fs::WriteMode> FileService::select_write_mode(const Handle& handle, uint64_t offset,
+                                                         int open_flags) {
   const bool may_be_size = handle.node->kernel.may_be_size(offset);
   // With RWF_APPEND, the offset is the kernel's size, and another mount may have written there.
   if ((open_flags & O_APPEND) == 0) {
     return may_be_size ? fs::WriteMode::kNoOverwrite : fs::WriteMode::kOverwrite;
   }
-  // Only RWF_NOAPPEND gives any other offset.
-  return may_be_size || offset == handle.append_end_offset ? fs::WriteMode::kAppend
-                                                           : fs::WriteMode::kOverwrite;
+  if (may_be_size || offset == handle.append_end_offset) return fs::WriteMode::kAppend;
+  // Only RWF_NOAPPEND gives another offset. A write there would turn any error in the bounds of the
+  // size into a loss of appended bytes.
+  return fs::make_errno(EOPNOTSUPP, "RWF_NOAPPEND is not supported: offset={}", offset);
 }
 
 Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t offset, Bytes data,
@@ -128,17 +133,20 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   const size_t length = data.size();
   node->kernel.record_locked_request();
   Handle& handle = handles_.at(handle_id);
-  const fs::WriteMode mode = select_write_mode(handle, offset, open_flags);
-  const bool may_continue = mode == fs::WriteMode::kAppend;
+  const fs::Result<fs::WriteMode> mode = select_write_mode(handle, offset, open_flags);
+  if (!mode.ok()) co_return mode.error();
+  const bool may_continue = *mode == fs::WriteMode::kAppend;
   handle.append_end_offset = may_continue ? std::optional(offset + length) : std::nullopt;
   node->kernel.has_failed_write = true;
   co_await context_.requests.begin_update(request, inode);
   const fs::UpdateOptions options = make_content_update_options(request.get_caller());
   const fs::WriteResult result =
-      co_await context_.library.write(inode, offset, std::move(data), mode, options);
+      co_await context_.library.write(inode, offset, std::move(data), *mode, options);
   // After a refusal the kernel has the current size, so a repetition of the call succeeds.
-  const LockedReply reply = result.is_refused ? LockedReply{StatusReply{ESTALE}}
-                                              : LockedReply{WriteReply{length}, offset + length};
+  LockedReply reply = {StatusReply{ESTALE}};
+  if (!result.is_refused) {
+    reply = {WriteReply{length}, offset + length, *mode == fs::WriteMode::kNoOverwrite};
+  }
   co_return co_await cache_.reply_under_lock(request, node,
                                              request.make_observation(result.attributes), reply);
 }
@@ -206,8 +214,10 @@ Task<> FileService::refresh_file(NodePointer node) {
 void FileService::refresh_mappable_files() {
   if (context_.clock.get_time() < next_refresh_time_) return;
   next_refresh_time_ = context_.clock.get_time() + kRefreshInterval;
+  const bool includes_read_only_files = ++refresh_count_ % kReadOnlyRefreshFactor == 0;
   for (const HandleId handle_id : cached_handle_ids_) {
     const NodePointer& node = handles_.at(handle_id).node;
+    if (is_read_only(*node) && !includes_read_only_files) continue;
     if (node->kernel.page_version && refreshed_node_ids_.insert(node->id).second) {
       context_.requests.start_background_task(refresh_file(node));
     }

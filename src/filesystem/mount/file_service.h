@@ -54,7 +54,8 @@ class FileService {
     std::optional<uint64_t> append_end_offset;
   };
 
-  static fs::WriteMode select_write_mode(const Handle& handle, uint64_t offset, int open_flags);
+  static fs::Result<fs::WriteMode> select_write_mode(const Handle& handle, uint64_t offset,
+                                                     int open_flags);
   Task<> refresh_file(NodePointer node);
 
   Context& context_;
@@ -69,6 +70,7 @@ class FileService {
   // The nodes for which refresh_file is running.
   absl::flat_hash_set<FuseNodeId> refreshed_node_ids_;
   Clock::Time next_refresh_time_;
+  uint64_t refresh_count_ = 0;
   bool has_logged_mapping_limit_ = false;
 };
 

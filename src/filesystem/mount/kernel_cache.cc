@@ -76,6 +76,10 @@ Task<> KernelCache::reply_under_lock(Request& request, NodePointer node, Observa
   if (reply.message && request.send_reply(*reply.message)) {
     kernel.record_locked_reply();
     if (end_offset > 0) kernel.has_failed_write = false;
+    if (reply.may_be_append && end_offset < kernel.min_size) {
+      kernel.min_size = end_offset;
+      kernel.request_reload();
+    }
   }
   start_reload(node);
   co_return kDone;
@@ -117,7 +121,9 @@ Task<> KernelCache::publish_attributes(NodePointer node, fs::Attributes current,
     kernel.mark_outdated();
   }
   if (has_grown && current.size > end_offset) {
+    kernel.is_being_raised = true;
     co_await context_.kernel.raise_size(context_.nodes.get_location(*node), current.size);
+    kernel.is_being_raised = false;
     // The reload follows each append that has used the old size, so that a later write at that
     // offset is known to be no append.
     if (node->writable_handle_count > 0) kernel.request_reload();

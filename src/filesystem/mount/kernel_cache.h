@@ -15,6 +15,8 @@ struct LockedReply {
   std::optional<Reply> message;
   // The reply raises the kernel's size to this offset.
   uint64_t end_offset = 0;
+  // The call may have RWF_APPEND and a further request, which then starts at `end_offset`.
+  bool may_be_append = false;
 };
 
 class KernelCache {

@@ -40,7 +40,7 @@ struct KernelInode {
   }
   // Call at any other reply under the inode lock. The next write uses no earlier size.
   void record_locked_reply() {
-    if (is_outdated()) return;
+    if (is_outdated() || is_being_raised) return;
     min_size = attributes.size;
     cancel_reload();
   }
@@ -60,6 +60,8 @@ struct KernelInode {
   // The values of `applied_reply_count` at which needs_reload and is_outdated become false.
   uint64_t requested_reply_count = 0;
   uint64_t correcting_reply_count = 0;
+  // The kernel may not have the size of `attributes` yet.
+  bool is_being_raised = false;
   bool has_unexpired_attributes = false;
   // The last update under the inode lock was a write that failed. If that was an asynchronous one,
   // the kernel now truncates the file to its own size, which may lack another mount's appends.

@@ -43,6 +43,7 @@ class FakeKernel final : public Kernel {
   }
   Task<> raise_size(NodeLocation location, uint64_t size) override {
     record_event("raise", location.id);
+    if (raise_delay > Duration::zero()) co_await server->context.clock.sleep_for(raise_delay);
     inodes[location.id].size = std::max(inodes[location.id].size, size);
     co_return kDone;
   }
@@ -75,6 +76,7 @@ class FakeKernel final : public Kernel {
   std::map<FuseNodeId, fs::Attributes> inodes;
   std::vector<Event> events;
   std::vector<std::string> dropped_names;
+  Duration raise_delay = {};
   bool accepts_replies = true;
   bool are_nodes_reachable = true;
   bool has_directory_lock = false;

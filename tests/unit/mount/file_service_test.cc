@@ -9,6 +9,13 @@ class FileServiceTest : public MountFixture {
     return std::get<OpenReply>(try_open(node_id_, open_flags)).is_direct;
   }
 
+  const Call& start_getattr(AttributeUse use) {
+    const Call& call =
+        start_call(server_.attributes, &AttributeService::get_attributes, node_id_, use);
+    run_for(100ms);
+    return call;
+  }
+
   FuseNodeId node_id_ = get_node_id();
 };
 
@@ -61,9 +68,30 @@ TEST_F(FileServiceTest, EachPartOfASplitAppendAppends) {
   EXPECT_EQ(read_stored_bytes(), "oldnew12");
 }
 
-TEST_F(FileServiceTest, AnAppendingHandleWritesAtAnOffsetThatWasNoSize) {
-  EXPECT_EQ(write_file(open_file(node_id_, O_WRONLY), 1, "d", O_APPEND), 0);
-  EXPECT_EQ(read_stored_bytes(), "odd");
+TEST_F(FileServiceTest, AnAppendingHandleNeverWritesInPlace) {
+  EXPECT_EQ(write_file(open_file(node_id_, O_WRONLY), 1, "d", O_APPEND), EOPNOTSUPP);
+  EXPECT_EQ(read_stored_bytes(), "old");
+}
+
+TEST_F(FileServiceTest, ASeekDuringARaiseKeepsTheOldSizeAsAPossibleOffset) {
+  const HandleId handle_id = open_file(node_id_, O_RDWR);
+  kernel_.raise_delay = 1s;
+  run_task(fs_->append(file_, "1"));
+  const Call& seek = start_getattr(AttributeUse::kSeek);
+  run_task(fs_->append(file_, "2"));
+  start_getattr(AttributeUse::kStat);
+  wait_for_reply(seek);
+  ASSERT_EQ(kernel_.inodes[node_id_].size, 4);
+  EXPECT_EQ(write_file(handle_id, 4, "own"), ESTALE);
+}
+
+TEST_F(FileServiceTest, TheSecondPartOfAPossibleAppendOverwritesNothing) {
+  const HandleId handle_id = open_file(node_id_, O_WRONLY);
+  run_task(fs_->write(file_, 4, "new"));
+  // The split call keeps the inode lock, so no reload can finish between its parts.
+  kernel_.are_nodes_reachable = false;
+  ASSERT_EQ(write_file(handle_id, 3, "1"), 0);
+  EXPECT_EQ(write_file(handle_id, 4, "2"), ESTALE);
 }
 
 TEST_F(FileServiceTest, TheKernelsTruncationAfterAFailedWriteRemovesNoAppend) {
