@@ -10,9 +10,6 @@ namespace {
 
 // The kernel's __FMODE_EXEC, among the flags of the open that execve makes.
 constexpr int kExecuteFlag = 0x20;
-constexpr Duration kRefreshInterval = std::chrono::milliseconds(500);
-// Thousands of mounts map the same read-only libraries, which almost never change.
-constexpr uint64_t kReadOnlyRefreshFactor = 20;
 
 bool is_read_only(const Node& node) {
   return (node.inode->attributes.mode & (S_IWUSR | S_IWGRP | S_IWOTH)) == 0;
@@ -26,7 +23,7 @@ fs::OpenAccess get_open_access(int open_flags) {
 }  // namespace
 
 OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::OpenAccess access) {
-  const Handle& handle =
+  Handle& handle =
       handles_[++last_handle_id_] = {.node = node,
                                      .access = access,
                                      .is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
@@ -35,24 +32,24 @@ OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::O
   if (handle.is_readable) ++node->readable_handle_count;
   if (handle.is_writable) ++node->writable_handle_count;
   if (node->lookup_count > 0) node->inode->watched_node_ids.insert(node->id);
-  const bool is_cached =
+  handle.is_cached =
       !handle.is_writable && (context_.options.uses_page_cache || is_read_only(*node));
-  if (is_cached) cached_handle_ids_.insert(last_handle_id_);
+  if (handle.is_readable) poller_.start_polling(last_handle_id_, node);
   // mmap sends no request, so the mount cannot log the failure itself.
-  if (!is_cached && handle.is_readable && !std::exchange(has_logged_mapping_limit_, true)) {
+  if (!handle.is_cached && handle.is_readable && !std::exchange(has_logged_mapping_limit_, true)) {
     spdlog::info(
         "mmap with MAP_SHARED fails with ENODEV on this mount, because stores through a mapping "
         "could be lost; it works for a descriptor with O_RDONLY if the file has no write "
         "permission "
         "bit or the mount has --page-cache");
   }
-  return {.handle_id = last_handle_id_, .is_direct = !is_cached, .keeps_pages = true};
+  return {.handle_id = last_handle_id_, .is_direct = !handle.is_cached, .keeps_pages = true};
 }
 
 void FileService::remove_handle(HandleId handle_id) {
   const Handle handle = std::move(handles_.extract(handle_id).mapped());
   Node& node = *handle.node;
-  cached_handle_ids_.erase(handle_id);
+  poller_.stop_polling(handle_id);
   if (handle.is_readable) --node.readable_handle_count;
   if (handle.is_writable) --node.writable_handle_count;
   if (--node.handle_count == 0 && !node.kernel.has_unexpired_attributes) {
@@ -187,8 +184,11 @@ Task<> FileService::sync_inode(Request& request, FuseNodeId node_id) {
 Task<> FileService::flush_file(Request& request, HandleId handle_id, uint64_t owner_id) {
   const NodePointer node = handles_.at(handle_id).node;
   co_await locks_.release_process_locks(node->get_inode_id(), handle_id, owner_id);
-  // A reload in the background uses the mount, and would make an umount after this close fail.
-  co_await cache_.reload_attributes(node);
+  // A correction in the background uses the mount, and would make an umount after this close fail.
+  if (handles_.contains(handle_id) && handles_.at(handle_id).is_readable) {
+    poller_.start_polling(handle_id, node);
+  }
+  co_await cache_.finish_corrections(node);
   request.send_success();
   co_return kDone;
 }
@@ -197,31 +197,6 @@ Task<> FileService::release_file(Request& request, HandleId handle_id) {
   request.send_success();
   remove_handle(handle_id);
   co_return kDone;
-}
-
-Task<> FileService::refresh_file(NodePointer node) {
-  const Clock::Time start_time = context_.clock.get_time();
-  const auto current =
-      co_await context_.library.get_unfenced_attributes(node->get_inode_id()).capture();
-  if (current.ok() && node->handle_count > 0) {
-    const Observation observed = {*current, start_time};
-    (void)co_await cache_.apply_attributes(node, observed).capture();
-  }
-  refreshed_node_ids_.erase(node->id);
-  co_return kDone;
-}
-
-void FileService::refresh_mappable_files() {
-  if (context_.clock.get_time() < next_refresh_time_) return;
-  next_refresh_time_ = context_.clock.get_time() + kRefreshInterval;
-  const bool includes_read_only_files = ++refresh_count_ % kReadOnlyRefreshFactor == 0;
-  for (const HandleId handle_id : cached_handle_ids_) {
-    const NodePointer& node = handles_.at(handle_id).node;
-    if (is_read_only(*node) && !includes_read_only_files) continue;
-    if (node->kernel.page_version && refreshed_node_ids_.insert(node->id).second) {
-      context_.requests.start_background_task(refresh_file(node));
-    }
-  }
 }
 
 }  // namespace minitx::mount

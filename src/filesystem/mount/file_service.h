@@ -5,6 +5,7 @@
 #pragma once
 
 #include "mount/context.h"
+#include "mount/file_poller.h"
 #include "mount/inode_references.h"
 #include "mount/kernel_cache.h"
 #include "mount/lock_service.h"
@@ -39,10 +40,10 @@ class FileService {
   // Takes over one open of the inode with `access`.
   OpenReply add_handle(const NodePointer& node, int open_flags, fs::OpenAccess access);
   void remove_handle(HandleId handle_id);
-  bool is_cached(HandleId handle_id) const { return cached_handle_ids_.contains(handle_id); }
+  bool is_cached(HandleId handle_id) const { return handles_.at(handle_id).is_cached; }
 
-  // Call periodically. An access to a shared mapping sends no request, so its file is polled.
-  void refresh_mappable_files();
+  // Call periodically.
+  void poll_files() { poller_.poll_files(); }
 
  private:
   struct Handle {
@@ -50,13 +51,13 @@ class FileService {
     fs::OpenAccess access = fs::OpenAccess::kRead;
     bool is_readable = false;
     bool is_writable = false;
+    bool is_cached = false;
     // The end of the last request, if it appended. The next part of a split call starts there.
     std::optional<uint64_t> append_end_offset;
   };
 
   static fs::Result<fs::WriteMode> select_write_mode(const Handle& handle, uint64_t offset,
                                                      int open_flags);
-  Task<> refresh_file(NodePointer node);
 
   Context& context_;
   KernelCache& cache_;
@@ -65,12 +66,7 @@ class FileService {
   LockService& locks_;
   absl::flat_hash_map<HandleId, Handle> handles_;
   HandleId last_handle_id_ = 0;
-  // The handles that are not direct.
-  absl::flat_hash_set<HandleId> cached_handle_ids_;
-  // The nodes for which refresh_file is running.
-  absl::flat_hash_set<FuseNodeId> refreshed_node_ids_;
-  Clock::Time next_refresh_time_;
-  uint64_t refresh_count_ = 0;
+  FilePoller poller_ = {context_, cache_};
   bool has_logged_mapping_limit_ = false;
 };
 

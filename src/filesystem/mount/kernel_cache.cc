@@ -85,6 +85,14 @@ Task<> KernelCache::reply_under_lock(Request& request, NodePointer node, Observa
   co_return kDone;
 }
 
+Task<> KernelCache::finish_corrections(NodePointer node) {
+  {
+    const fs::KeyedMutex::Guard guard =
+        co_await update_mutex_.acquire(node->get_inode_id().generation);
+  }
+  co_return co_await reload_attributes(node);
+}
+
 Task<> KernelCache::update_other_nodes(NodePointer node, fs::Attributes current) {
   SharedInode& inode = *node->inode;
   if (inode.applied_update_count == current.update_count) co_return kDone;

@@ -37,8 +37,7 @@ class KernelCache {
   // Like apply_attributes, for an update under the inode lock. It also sends the reply.
   Task<> reply_under_lock(Request& request, NodePointer node, Observation observed,
                           const LockedReply& reply);
-  // Finishes the reload that the node needs, if any.
-  Task<> reload_attributes(NodePointer node);
+  Task<> finish_corrections(NodePointer node);
 
   // Reads bytes for the page cache. It never waits for an invalidation, which may be waiting for
   // it.
@@ -57,6 +56,8 @@ class KernelCache {
   // Precondition: no reply to an update can be
   // pending, because `lock_holder` has that lock or because the node has no writer.
   Task<bool> fetch_attributes(NodePointer node, const Request* lock_holder);
+  // Finishes the reload that the node needs, if any.
+  Task<> reload_attributes(NodePointer node);
   void start_reload(const NodePointer& node);
 
   Context& context_;

@@ -14,9 +14,11 @@ Task<NodePointer> LookupService::add_node(Name name, Observation observed) {
 }
 
 EntryReply LookupService::make_entry_reply(Node& node) const {
-  // The repetition of an open must not fail another validation of its name.
-  const Duration name_timeout =
-      open_retries_.expects_retry(node.name) ? Duration::zero() : context_.options.cache_timeout;
+  // The repetition of an open must not fail another validation of its name, and no open can
+  // validate a symbolic link that it has followed.
+  const bool is_cacheable =
+      !open_retries_.expects_retry(node.name) && !S_ISLNK(node.inode->attributes.mode);
+  const Duration name_timeout = is_cacheable ? context_.options.cache_timeout : Duration::zero();
   if (name_timeout > Duration::zero()) node.is_name_cached = true;
   return {node.id, cache_.make_attributes_reply(node), name_timeout};
 }

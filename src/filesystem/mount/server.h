@@ -27,7 +27,7 @@ struct Server {
     if (context.is_stopping) return;
     open_retries.erase_expired_retries();
     locks.remove_expired_markers();
-    files.refresh_mappable_files();
+    files.poll_files();
   }
 
   Context context;

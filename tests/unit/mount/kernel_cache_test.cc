@@ -116,13 +116,15 @@ TEST_F(KernelCacheTest, AChangeThroughOneNameExpiresTheCachedAttributesOfAnother
   EXPECT_EQ(kernel_.events[0].name, "expire");
 }
 
-TEST_F(KernelCacheTest, AFileThatCanHaveASharedMappingIsPolled) {
-  options_.uses_page_cache = true;
+TEST_F(KernelCacheTest, AnIdleReadableHandleIsPolled) {
   open_file(node_id_, O_RDONLY);
-  fill_page(node_id_);
-  run_task(fs_->write(file_, 0, "new"));
+  run_task(fs_->append(file_, "1"));
   run_for(1s);
-  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("invalidate"));
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 4);
+  run_for(200s);
+  run_task(fs_->append(file_, "2"));
+  run_for(11s);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 5);
 }
 
 TEST(SharedInodeTest, TheUpdateCountOrdersOnlyOverlappingOperations) {
