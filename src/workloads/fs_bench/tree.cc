@@ -6,7 +6,6 @@
 #include <map>
 
 #include "base/errors.h"
-#include "bench/words.h"
 #include "fs/status.h"
 #include "fs/volume.h"
 #include "minitx/fs/parallel.h"
@@ -123,17 +122,6 @@ Task<std::vector<InodeId>> open_directories(fs::FileSystem& file_system, InodeId
   };
   co_await fs::run_in_parallel(nodes.size(), kMaxRunningNodeCount, make_task);
   co_return directories;
-}
-
-// Another host may remove the entry first, and a user may have put files into a directory.
-Task<> remove_entry(fs::FileSystem& file_system, InodeId directory,
-                    const fs::DirectoryEntry& entry) {
-  const auto remove = entry.inode.get_type() == S_IFDIR ? &fs::FileSystem::remove_directory
-                                                        : &fs::FileSystem::unlink;
-  const fs::Result<> removed = co_await (file_system.*remove)(directory, entry.name).capture();
-  const int number = removed.error().number;
-  if (!removed.ok() && number != ENOENT && number != ENOTEMPTY) co_return removed.error();
-  co_return fs::kDone;
 }
 
 // Keeps a file that was written after its run ended.
@@ -258,11 +246,21 @@ Task<> remove_barrier(fs::FileSystem& file_system, const bench::BenchOptions& op
 
 StatusOr<std::unique_ptr<fs::FileSystem>> open_for_set_up(Client& client,
                                                           const bench::BenchOptions& options) {
-  const fs::FormatOptions format = {.may_overwrite = [&options](ByteView data) {
-    return options.overwrites_data || bench::find_other_data(data) == ByteView::npos;
-  }};
+  const fs::FormatOptions format = {
+      .may_overwrite = [&options](ByteView) { return options.overwrites_data; }};
   return make_status_or(
       fs::FileSystem::open(client, {.use_background_thread = false, .format = format}));
+}
+
+StatusOr<std::unique_ptr<fs::FileSystem>> open_for_client(
+    bench::ClientContext& context, std::function<void(const RollbackNotice&)> on_rollback) {
+  const ExecuteOptions& execution = context.get_options().execute_options;
+  return make_status_or(
+      fs::FileSystem::open(context.get_client(), {.ack = execution.ack,
+                                                  .timeout = execution.timeout,
+                                                  .outcome_timeout = execution.timeout,
+                                                  .use_background_thread = false,
+                                                  .on_rollback = std::move(on_rollback)}));
 }
 
 Task<InodeId> open_directory(fs::FileSystem& file_system, InodeId parent, std::string name,
@@ -283,6 +281,16 @@ Task<Entries> list_directory(fs::FileSystem& file_system, InodeId directory) {
     if (page.empty()) co_return entries;
     entries.insert(entries.end(), page.begin(), page.end());
   }
+}
+
+Task<> remove_entry(fs::FileSystem& file_system, InodeId directory,
+                    const fs::DirectoryEntry& entry) {
+  const auto remove = entry.inode.get_type() == S_IFDIR ? &fs::FileSystem::remove_directory
+                                                        : &fs::FileSystem::unlink;
+  const fs::Result<> removed = co_await (file_system.*remove)(directory, entry.name).capture();
+  const int number = removed.error().number;
+  if (!removed.ok() && number != ENOENT && number != ENOTEMPTY) co_return removed.error();
+  co_return fs::kDone;
 }
 
 Task<> remove_finished_runs(fs::FileSystem& file_system, const bench::BenchOptions& options) {
