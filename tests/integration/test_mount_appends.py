@@ -419,11 +419,12 @@ def test_appends_lose_no_byte_while_other_calls_update_the_kernel_size(
 
 
 @pytest.mark.parametrize("write", [write_with_aio, write_with_io_uring])
-def test_a_refused_direct_append_truncates_no_record(file_paths, write):
-    """After a failed asynchronous write with O_DIRECT, the kernel truncates to its own size."""
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["default", "O_DIRECT"])
+def test_a_refused_asynchronous_append_truncates_no_record(file_paths, write, flags):
+    """After a failed asynchronous write, the kernel truncates to its own size."""
     byte_counts = collections.Counter()
     with (
-        open_descriptor(file_paths[0], os.O_RDWR | os.O_DIRECT) as local,
+        open_descriptor(file_paths[0], os.O_RDWR | flags) as local,
         open_descriptor(file_paths[1], os.O_WRONLY | os.O_APPEND) as other,
         repeat_in_background(lambda _: os.fstat(local)),
         repeat_in_background(lambda _: byte_counts.update(b"R" * os.write(other, b"R"))),

@@ -86,3 +86,12 @@ def test_a_removal_keeps_a_directory_that_has_lost_the_name(mount_points):
         (left / "current").rmdir()
         assert os.listdir(left) == ["previous"]
         assert os.listdir(directory) == os.listdir(left / "previous") == ["inner"]
+
+
+def test_open_follows_no_symbolic_link_that_another_mount_has_replaced(mount_points):
+    left, right = mount_points
+    for name in ["first", "second"]:
+        (right / name).write_text(name)
+        (right / "new").symlink_to(name)
+        (right / "new").rename(right / "latest")
+        assert (left / "latest").read_text() == name

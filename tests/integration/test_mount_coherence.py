@@ -5,8 +5,9 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from known_bugs import expect_known_bug
 from mounts import open_descriptor, repeat_in_background, requires_fuse, with_mount_modes
-from system_calls import READ_FUNCTIONS, read_with_sendfile, read_with_splice, write_with_splice
+from system_calls import READ_FUNCTIONS, read_with_splice, write_with_splice
 
 pytestmark = requires_fuse
 with_each_cache_mode = with_mount_modes("default", "page-cache")
@@ -51,7 +52,7 @@ def test_sendfile_after_fstat_reads_the_current_bytes(mount_points, tmp_path):
 @with_each_cache_mode
 @pytest.mark.parametrize("read", READ_FUNCTIONS)
 @pytest.mark.parametrize("writer_path", ["right/file", "left/link"])
-def test_every_kind_of_read_sees_each_update(file_paths, tmp_path, mount_mode, read, writer_path):
+def test_every_kind_of_read_sees_each_update(file_paths, tmp_path, read, writer_path):
     os.link(file_paths[0], tmp_path / "left/link")
     with (
         open_descriptor(file_paths[0]) as reader,
@@ -61,8 +62,8 @@ def test_every_kind_of_read_sees_each_update(file_paths, tmp_path, mount_mode, r
             data = bytes([index + 1]) * size
             (write_with_splice if index % 3 else os.pwrite)(writer, data, 0)
             os.ftruncate(writer, size)
-            # From cached pages, these calls send no request.
-            if mount_mode == "page-cache" and read in [read_with_sendfile, read_with_splice]:
+            # The other calls can use the kernel's size and pages without a request.
+            if read != os.pread:
                 os.fstat(reader)
             assert read(reader, 10000, 0) == data
 
@@ -145,3 +146,15 @@ def test_each_update_changes_the_times_that_another_mount_sees(mount_points):
         statuses = [reader.stat(), (reader / "file").stat()]
         times.append([value for item in statuses for value in [item.st_mtime_ns, item.st_ctime_ns]])
     assert [len(set(values)) for values in zip(*times)] == [50] * 4
+
+
+@pytest.mark.parametrize("read", READ_FUNCTIONS[1:])
+def test_a_read_at_the_kernel_size_sees_an_append_at_once(file_paths, read):
+    results = []
+    with open_descriptor(file_paths[0]) as reader, open(file_paths[1], "ab", 0) as appender:
+        for offset in range(20):
+            appender.write(b"x")
+            results.append(read(reader, 1, offset))
+    # The result also depends on the kernel's version.
+    with expect_known_bug("KB15", is_race=True):
+        assert results == [b"x"] * 20

@@ -30,7 +30,7 @@ from mounts import (
     with_mount_modes,
 )
 from promises.clock import FaultClock
-from system_calls import map_privately
+from system_calls import get_error_number, map_privately
 
 pytestmark = requires_fuse
 FLOCK_FORMAT = "hhqqi4x"
@@ -206,6 +206,9 @@ def test_two_mounts_create_and_unlink_one_name(mount_points):
     def create_and_unlink(root):
         for _ in range(300):
             with open_descriptor(root / "name", os.O_CREAT | os.O_TRUNC | os.O_RDWR) as descriptor:
+                # The kernel's size is stale if another caller has just written the file.
+                assert get_error_number(os.write, descriptor, b"data") in [0, errno.ESTALE]
+                fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
                 assert os.write(descriptor, b"data") == 4
             (root / "name").unlink(missing_ok=True)
 

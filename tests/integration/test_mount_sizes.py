@@ -10,7 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from local_cluster import wait_until
 from mounts import open_descriptor, requires_fuse, start_script, with_mount_modes
-from system_calls import map_for_reading, map_privately, read_kernel_size, read_with_sendfile
+from system_calls import (
+    map_for_reading,
+    map_privately,
+    read_kernel_size,
+    read_with_io_uring,
+    read_with_sendfile,
+)
 
 pytestmark = [requires_fuse, with_mount_modes("default", "page-cache", "pid-namespace")]
 ROUND_COUNT = 100
@@ -124,11 +130,12 @@ def test_a_mapping_has_its_own_mounts_append_beside_other_users(file_paths):
                     os.fstat(descriptor)
 
 
-def test_an_idle_descriptor_gets_the_size_after_an_append(file_paths):
+@pytest.mark.parametrize("read", [read_with_sendfile, read_with_io_uring])
+def test_an_idle_descriptor_gets_the_size_after_an_append(file_paths, read):
     left, right = file_paths
     with open_descriptor(left) as reader, open(right, "ab", buffering=0) as appender:
         appender.write(b"record")
-        wait_until(lambda: read_with_sendfile(reader) == b"headerrecord", "the appended bytes")
+        wait_until(lambda: read(reader, 100, 6) == b"record", "the appended bytes")
 
 
 def test_a_lock_holder_sees_a_truncation_after_it_has_used_a_mapping(file_paths):
