@@ -4,6 +4,8 @@ import collections
 import contextlib
 import errno
 import fcntl
+import functools
+import itertools
 import mmap
 import os
 import random
@@ -187,12 +189,12 @@ def test_rwf_append_follows_an_extension_by_another_mount(descriptors):
 
 
 @with_mount_modes("default", "pid-namespace")
-@pytest.mark.parametrize("offset, expected", [(0, b"XX23"), (3, b"012XX"), (5, b"0123\0XX")])
-def test_rwf_noappend_writes_at_its_offset(file_paths, offset, expected):
+@pytest.mark.parametrize("offset", [0, 3, 5])
+def test_rwf_noappend_gives_an_error(file_paths, offset):
     with open_descriptor(file_paths[0], os.O_WRONLY | os.O_APPEND) as descriptor:
         os.write(descriptor, b"0123")
-        write_without_append(descriptor, b"XX", offset)
-    assert file_paths[1].read_bytes() == expected
+        assert get_error_number(write_without_append, descriptor, b"XX", offset) == errno.EOPNOTSUPP
+    assert file_paths[1].read_bytes() == b"0123"
 
 
 def test_rwf_noappend_writes_at_the_size_before_an_append_of_another_mount(file_paths):
@@ -405,15 +407,19 @@ def test_appends_lose_no_byte_while_other_calls_update_the_kernel_size(
     def append_bytes(value):
         with open_descriptor(paths[value], os.O_RDWR | open_flags) as descriptor:
             for _ in range(300):
-                with contextlib.suppress(OSError) if write_flags else contextlib.nullcontext():
+                try:
                     buffers = [bytes([value])] * buffer_count
                     byte_counts[value] += os.pwritev(descriptor, buffers, 0, write_flags)
+                except OSError as error:
+                    assert write_flags and error.errno == errno.ESTALE
 
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(4) as executor:
-        for path in file_paths * 2:
-            file = stack.enter_context(open(path, "rb", buffering=0))
-            stack.enter_context(repeat_in_background(lambda _, file=file: file.seek(0, 2)))
-            stack.enter_context(repeat_in_background(lambda _, file=file: os.fstat(file.fileno())))
+        for path, call in itertools.product(file_paths * 2, [
+            lambda descriptor, _: os.lseek(descriptor, 0, os.SEEK_END),
+            lambda descriptor, _: os.fstat(descriptor),
+        ]):
+            reader = stack.enter_context(open_descriptor(path))
+            stack.enter_context(repeat_in_background(functools.partial(call, reader)))
         list(executor.map(append_bytes, range(4)))
     assert byte_counts and collections.Counter(paths[0].read_bytes()) == byte_counts
 
@@ -434,3 +440,12 @@ def test_a_refused_asynchronous_append_truncates_no_record(file_paths, write, fl
             assert error_number in [0, errno.ESTALE]
             byte_counts.update(b"" if error_number else b"L")
     assert collections.Counter(file_paths[1].read_bytes()) == byte_counts
+
+
+def test_a_new_descriptor_overwrites_the_bytes_of_another_mount(file_paths):
+    left, right = file_paths
+    for size in range(1, 10):
+        right.write_bytes(b"R" * size)
+        with open_descriptor(left, os.O_WRONLY) as descriptor:
+            os.pwrite(descriptor, b"L", size - 1)
+        assert right.read_bytes() == b"R" * (size - 1) + b"L"

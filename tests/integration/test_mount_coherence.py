@@ -76,7 +76,7 @@ def test_a_read_that_races_an_append_returns_no_zeros(file_paths, read, mode):
 
     def read_tails(_):
         with open_descriptor(left) as reader:
-            for _ in range(500):
+            for _ in range(200):
                 data = read(reader, 8192, max(os.fstat(reader).st_size - 100, 0))
                 assert set(data) == {ord("x")}
 

@@ -114,6 +114,8 @@ def test_no_caller_hangs_after_the_death_of_its_mount(
                 os.kill(pid, getattr(signal, signal_name))
         for process in [*callers, mount]:
             process.wait(timeout=60)
+        is_fatal = signal_name in ["SIGKILL", "SIGABRT"]
+        assert mount.returncode == (-getattr(signal, signal_name) if is_fatal else 0)
 
 
 def test_the_death_of_a_mount_and_its_children_ends_a_page_fault(single_node, tmp_path):

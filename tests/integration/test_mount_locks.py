@@ -299,6 +299,8 @@ def test_the_delayed_unlock_of_a_killed_process_keeps_a_later_lock(
         if os.fork() == 0:
             output = os.open(sys.argv[3], os.O_WRONLY)
             set_lock(os.open(sys.argv[1], os.O_RDWR), fcntl.LOCK_EX)
+            # The first use of a node under a lock starts with a read, which has no effect.
+            os.write(output, b"data")
             input(f"{os.getpid()}\\n")
             os.write(output, b"data")
         os.wait()

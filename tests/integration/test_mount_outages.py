@@ -189,7 +189,7 @@ def test_an_unlink_that_waits_for_another_node_blocks_no_truncation(start_cluste
         with pause_process(cluster.get_primary(1)["pid"]):
             removal = start_blocked_call(first, os.unlink, link)
             second.submit(os.ftruncate, other, 1).result(timeout=60)
-            assert read_with_sendfile(local.fileno()) == b"o"
+            assert os.pread(local.fileno(), 3, 0) == read_with_sendfile(local.fileno()) == b"o"
             assert not removal.done()
         assert removal.result() == 0
 

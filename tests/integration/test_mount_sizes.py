@@ -151,9 +151,9 @@ def test_a_lock_holder_sees_a_truncation_after_it_has_used_a_mapping(file_paths)
 def test_a_lock_holder_sees_an_append_after_a_short_read_of_a_page(file_paths):
     left, right = file_paths
     os.truncate(left, 1 << 20)
-    with open(left, "r+b", buffering=0) as file, map_privately(file, 6) as memory:
+    with open(left, "r+b") as file, map_for_reading(file.fileno(), 6, mmap.MAP_PRIVATE) as load:
         os.truncate(right, 6)
-        assert memory[:] == b"header"
+        assert load(6) == b"header"
         with open(right, "ab") as appender:
             appender.write(b"record")
         fcntl.flock(file, fcntl.LOCK_EX)
