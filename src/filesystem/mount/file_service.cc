@@ -134,6 +134,7 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   if (!mode.ok()) co_return mode.error();
   const bool may_continue = *mode == fs::WriteMode::kAppend;
   handle.append_end_offset = may_continue ? std::optional(offset + length) : std::nullopt;
+  node->kernel.write_end_offset = offset + length;
   node->kernel.has_failed_write = true;
   co_await context_.requests.begin_update(request, inode);
   const fs::UpdateOptions options = make_content_update_options(request.get_caller());
@@ -154,6 +155,7 @@ Task<> FileService::allocate_bytes(Request& request, FuseNodeId node_id, int mod
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   node->kernel.record_locked_request();
+  node->kernel.write_end_offset = offset + length;
   co_await context_.requests.begin_update(request, inode);
   const fs::UpdateOptions options = make_content_update_options(request.get_caller());
   const LockedReply reply = {StatusReply(), offset + length};

@@ -1,5 +1,7 @@
 #include "mount/kernel_cache.h"
 
+#include <set>
+
 #include "mount/permissions.h"
 
 namespace minitx::mount {
@@ -19,9 +21,9 @@ Task<> KernelCache::update_nodes(NodePointer node, Observation observed) {
   node->inode->record_attributes(observed, context_.clock.get_time());
   const fs::KeyedMutex::Guard guard =
       co_await update_mutex_.acquire(node->get_inode_id().generation);
-  const fs::Attributes current = node->inode->attributes;
+  fs::Attributes current = node->inode->attributes;
   co_await update_other_nodes(node, current);
-  co_await drop_stale_pages(node, current);
+  current = co_await drop_stale_pages(node, current);
   co_return co_await publish_attributes(node, current);
 }
 
@@ -60,9 +62,9 @@ Task<> KernelCache::reply_under_lock(Request& request, NodePointer node, Observa
   node->inode->record_attributes(observed, context_.clock.get_time());
   const fs::KeyedMutex::Guard guard =
       co_await update_mutex_.acquire(node->get_inode_id().generation);
-  const fs::Attributes current = node->inode->attributes;
+  fs::Attributes current = node->inode->attributes;
   co_await update_other_nodes(node, current);
-  co_await drop_stale_pages(node, current, reply.end_offset);
+  current = co_await drop_stale_pages(node, current, reply.end_offset);
   if (!request.has_reply() && !reply.message) {
     kernel.attributes = current;
     kernel.record_forced_reply();
@@ -102,8 +104,8 @@ Task<> KernelCache::update_other_nodes(NodePointer node, fs::Attributes current)
   }
   for (const NodePointer& other_node : other_nodes) {
     if (other_node->handle_count == 0) inode.watched_node_ids.erase(other_node->id);
-    co_await drop_stale_pages(other_node, current);
-    co_await publish_attributes(other_node, current);
+    const fs::Attributes attributes = co_await drop_stale_pages(other_node, current);
+    co_await publish_attributes(other_node, attributes);
     start_reload(other_node);
   }
   inode.applied_update_count = current.update_count;
@@ -134,24 +136,36 @@ Task<> KernelCache::publish_attributes(NodePointer node, fs::Attributes current,
     kernel.is_being_raised = false;
     // The reload follows each append that has used the old size, so that a later write at that
     // offset is known to be no append.
-    if (node->writable_handle_count > 0) kernel.request_reload();
+    if (may_have_pending_reply(*node)) {
+      kernel.request_reload();
+    } else {
+      kernel.min_size = kernel.attributes.size;
+    }
   }
   co_return kDone;
 }
 
-Task<> KernelCache::drop_stale_pages(NodePointer node, fs::Attributes current,
-                                     uint64_t end_offset) {
+Task<fs::Attributes> KernelCache::drop_stale_pages(NodePointer node, fs::Attributes current,
+                                                   uint64_t end_offset) {
   KernelInode& kernel = node->kernel;
-  const bool exposes_padding = kernel.padding_offset < std::max(current.size, end_offset);
-  if (exposes_padding) kernel.padding_offset = KernelInode::kNoOffset;
-  if (exposes_padding || (kernel.page_version && kernel.page_version != current.data_version)) {
-    kernel.page_version.reset();
-    co_await context_.kernel.invalidate_pages(context_.nodes.get_location(*node));
+  while (true) {
+    const bool exposes_padding =
+        kernel.padding_offset < std::max(current.size, std::exchange(end_offset, 0));
+    if (exposes_padding) kernel.padding_offset = KernelInode::kNoOffset;
+    if (exposes_padding || (kernel.page_version && kernel.page_version != current.data_version)) {
+      kernel.page_version.reset();
+      co_await context_.kernel.invalidate_pages(context_.nodes.get_location(*node));
+    }
+    if (exposes_padding && node->readable_handle_count > 0) {
+      co_await context_.clock.sleep_for(kPaddingGracePeriod);
+    }
+    // A fill can have seen a truncation meanwhile.
+    if (node->inode->attributes.size < current.size) {
+      current = node->inode->attributes;
+    } else if (kernel.padding_offset >= current.size) {
+      co_return current;
+    }
   }
-  if (exposes_padding && node->readable_handle_count > 0) {
-    co_await context_.clock.sleep_for(kPaddingGracePeriod);
-  }
-  co_return kDone;
 }
 
 void KernelCache::start_reload(const NodePointer& node) {
@@ -201,6 +215,27 @@ Task<bool> KernelCache::fetch_attributes(NodePointer node, const Request* lock_h
   co_return true;
 }
 
+Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) {
+  KernelInode& kernel = node->kernel;
+  if (node->writable_handle_count > 0 && kernel.write_end_offset > size) co_return false;
+  kernel.attributes.size = std::min(kernel.attributes.size, size);
+  kernel.min_size = std::min(kernel.min_size, size);
+  kernel.mark_outdated();
+  // The fetch that changes the size then waits for the page, so it is the other one that returns.
+  constexpr size_t kFetchCount = 2;
+  const auto results = std::make_shared<std::multiset<bool>>();
+  for (size_t index = 0; index < kFetchCount; ++index) {
+    fs::start_task(
+        context_.kernel.fetch_attributes(context_.nodes.get_location(*node)),
+        [results](const fs::Result<bool>& result) { results->insert(result.ok() && *result); });
+  }
+  const std::function<bool()> is_decided = [&] {
+    return results->contains(true) || results->size() == kFetchCount;
+  };
+  co_await context_.clock.wait_until(is_decided, context_.options.timeout);
+  co_return results->contains(true);
+}
+
 Task<Bytes> KernelCache::read_pages(NodePointer node, uint64_t offset, size_t length) {
   KernelInode& kernel = node->kernel;
   SharedInode& inode = *node->inode;
@@ -215,9 +250,13 @@ Task<Bytes> KernelCache::read_pages(NodePointer node, uint64_t offset, size_t le
     const uint64_t size = result.attributes.size;
     if (size < inode.attributes.size) continue;
     if (size < kernel.max_size) {
+      const bool is_lowered = co_await lower_size_during_fill(node, size);
       context_.requests.start_background_task(apply_attributes(node, observed));
-      co_return fs::make_errno(ESTALE, "inode_number={} was truncated: size={} kernel_size={}",
-                               node->get_inode_id().number, size, kernel.max_size);
+      if (size < inode.attributes.size || (is_lowered && size < kernel.attributes.size)) continue;
+      if (!is_lowered && size < kernel.max_size) {
+        co_return fs::make_errno(ESTALE, "inode_number={} was truncated: size={} kernel_size={}",
+                                 node->get_inode_id().number, size, kernel.max_size);
+      }
     }
     kernel.padding_offset = std::min(kernel.padding_offset, size);
     co_return std::move(result.data);

@@ -49,13 +49,17 @@ class KernelCache {
   Task<> update_nodes(NodePointer node, Observation observed);
   // These three need the inode's key of update_mutex_.
   Task<> update_other_nodes(NodePointer node, fs::Attributes current);
+  // Returns the attributes to publish next: `current`, or those after a further truncation.
   // `end_offset` is that of a LockedReply, or 0.
-  Task<> drop_stale_pages(NodePointer node, fs::Attributes current, uint64_t end_offset = 0);
+  Task<fs::Attributes> drop_stale_pages(NodePointer node, fs::Attributes current,
+                                        uint64_t end_offset = 0);
   Task<> publish_attributes(NodePointer node, fs::Attributes current, uint64_t end_offset = 0);
   // Corrects an outdated node without its inode lock, and returns false if that fails.
   // Precondition: no reply to an update can be
   // pending, because `lock_holder` has that lock or because the node has no writer.
   Task<bool> fetch_attributes(NodePointer node, const Request* lock_holder);
+  // Lowers the kernel's size while a fill has a page locked. Returns false if that fails.
+  Task<bool> lower_size_during_fill(NodePointer node, uint64_t size);
   // Finishes the reload that the node needs, if any.
   Task<> reload_attributes(NodePointer node);
   void start_reload(const NodePointer& node);

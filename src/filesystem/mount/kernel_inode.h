@@ -30,7 +30,10 @@ struct KernelInode {
     correcting_reply_count = requested_reply_count;
   }
   // Call at the arrival of a request that the kernel sends under the inode lock.
-  void record_locked_request() { applied_reply_count = forced_reply_count; }
+  void record_locked_request() {
+    applied_reply_count = forced_reply_count;
+    write_end_offset = 0;
+  }
   void record_applied_reply(uint64_t count) {
     applied_reply_count = std::max(applied_reply_count, count);
   }
@@ -50,6 +53,9 @@ struct KernelInode {
   // The bounds of the sizes that the kernel has had since it last released the inode lock.
   uint64_t min_size = attributes.size;
   uint64_t max_size = attributes.size;
+  // The size that the last write or allocation sets, while the kernel may not have finished that
+  // call.
+  uint64_t write_end_offset = 0;
   // No cached page is older than this Attributes::data_version. It is empty if there is no page.
   std::optional<uint64_t> page_version;
   // The lowest end of the file in a page fill. The kernel pads that page with zeros.

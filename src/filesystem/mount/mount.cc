@@ -47,12 +47,16 @@ class SystemClock final : public Clock {
   fs::MountInterface library_;
 };
 
+bool has_running_tasks(const SessionData& data) {
+  return !data.server.context.requests.is_empty() || data.kernel.has_jobs();
+}
+
 Status serve_until_stopped(Client& client, const SessionData& data, fuse_session& session) {
   Context& context = data.server.context;
   const auto stop_serving = [&] {
     if (std::exchange(context.is_stopping, true)) return;
     data.kernel.stop_jobs();
-    context.library.limit_outcome_waits(context.options.timeout);
+    context.library.limit_outcome_waits(Server::kStopTimeout);
   };
   Clock::Time next_periodic_time;
   Status status = run_request_loop(client, session, [&] {
@@ -64,7 +68,8 @@ Status serve_until_stopped(Client& client, const SessionData& data, fuse_session
     return is_stop_requested && !data.kernel.has_jobs();
   });
   stop_serving();
-  while (!context.requests.is_empty() || data.kernel.has_jobs()) {
+  const Clock::Time deadline = context.clock.get_time() + 2 * Server::kStopTimeout;
+  while (has_running_tasks(data) && context.clock.get_time() < deadline) {
     client.poll(kPeriodicTaskInterval);
     data.server.run_periodic_tasks();
   }
@@ -99,6 +104,12 @@ Status mount_and_serve(Client& client, SessionData data, const MountOptions& opt
   }
   // libfuse unmounts by path. After a lazy unmount, another file system can be there.
   if (find_device_number(options.mount_point) == device_number) fuse_session_unmount(session.get());
+  if (has_running_tasks(data)) {
+    // The library cannot be destroyed during an operation. Other clients will expire this one.
+    spdlog::warn("exiting while operations wait for a node: mount_point={}", options.mount_point);
+    spdlog::default_logger()->flush();
+    std::_Exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+  }
   return status;
 }
 

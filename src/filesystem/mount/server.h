@@ -14,6 +14,9 @@
 namespace minitx::mount {
 
 struct Server {
+  // The timeout of requests once the mount is stopping.
+  static constexpr Duration kStopTimeout = std::chrono::seconds(5);
+
   // All arguments but `root` must outlive the server.
   Server(fs::FileSystem& file_system, const MountOptions& options, Kernel& kernel, Clock& clock,
          const fs::Attributes& root)
@@ -23,8 +26,10 @@ struct Server {
 
   // Call about every 100 ms.
   void run_periodic_tasks() {
+    if (context.is_stopping) {
+      return context.requests.abandon_requests(std::min(context.options.timeout, kStopTimeout));
+    }
     context.requests.abandon_requests(context.options.timeout);
-    if (context.is_stopping) return;
     open_retries.erase_expired_retries();
     locks.remove_expired_markers();
     files.poll_files();

@@ -51,10 +51,10 @@ class FakeKernel final : public Kernel {
     co_return request_attributes(location.id, /*is_forced=*/false);
   }
   Task<bool> force_attributes(NodeLocation location) override {
-    co_return request_attributes(location.id, /*is_forced=*/true);
+    co_return !has_inode_lock && request_attributes(location.id, /*is_forced=*/true);
   }
   Task<bool> is_directory_unlocked(NodeLocation /*location*/) override {
-    co_return !has_directory_lock;
+    co_return !has_inode_lock;
   }
   Task<bool> drop_unused_names() override {
     record_event("drop_unused", kRootNodeId);
@@ -79,7 +79,7 @@ class FakeKernel final : public Kernel {
   Duration raise_delay = {};
   bool accepts_replies = true;
   bool are_nodes_reachable = true;
-  bool has_directory_lock = false;
+  bool has_inode_lock = false;
   bool is_privileged = true;
 
  private:

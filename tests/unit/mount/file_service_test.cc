@@ -53,6 +53,11 @@ TEST_F(FileServiceTest, AWriteReplacesAnAppendThatTheMountHasSeen) {
   EXPECT_EQ(write_file(handle_id, 3, "own"), 0);
 }
 
+TEST_F(FileServiceTest, AWriteReplacesAnAppendFromBeforeItsOpen) {
+  run_task(fs_->append(file_, "new"));
+  EXPECT_EQ(write_file(open_file(node_id_, O_WRONLY), 3, "own"), 0);
+}
+
 TEST_F(FileServiceTest, AWriteAtAStaleEndOfFileFillsAGap) {
   const HandleId handle_id = open_file(node_id_, O_WRONLY);
   run_task(fs_->write(file_, 6, "new"));
@@ -89,7 +94,7 @@ TEST_F(FileServiceTest, TheSecondPartOfAPossibleAppendOverwritesNothing) {
   const HandleId handle_id = open_file(node_id_, O_WRONLY);
   run_task(fs_->write(file_, 4, "new"));
   // The split call keeps the inode lock, so no reload can finish between its parts.
-  kernel_.are_nodes_reachable = false;
+  kernel_.has_inode_lock = true;
   ASSERT_EQ(write_file(handle_id, 3, "1"), 0);
   EXPECT_EQ(write_file(handle_id, 4, "2"), ESTALE);
 }

@@ -68,12 +68,18 @@ TEST_F(KernelCacheTest, AnUnreachableNodeIsRetired) {
   EXPECT_NE(get_node_id(), node_id_);
 }
 
-TEST_F(KernelCacheTest, AFillBelowTheKernelsSizeFailsUntilTheSizeIsLowered) {
+TEST_F(KernelCacheTest, AShortFillFirstLowersTheKernelsSize) {
   open_file(node_id_, O_RDONLY);
   run_task(fs_->truncate(file_, 1));
-  EXPECT_EQ(get_error_number(fill_page(node_id_)), ESTALE);
   EXPECT_EQ(std::get<Bytes>(fill_page(node_id_)), "o");
   EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
+}
+
+TEST_F(KernelCacheTest, AShortFillFailsWhileAWriteCanRaiseTheSizeAgain) {
+  ASSERT_EQ(write_file(open_file(node_id_, O_RDWR), 3, "new"), 0);
+  run_task(fs_->truncate(file_, 1));
+  kernel_.has_inode_lock = true;
+  EXPECT_EQ(get_error_number(fill_page(node_id_)), ESTALE);
 }
 
 TEST_F(KernelCacheTest, ARaiseIsRepeatedAfterAForcedReplyThatMayBeLate) {

@@ -30,7 +30,7 @@ TEST_F(LookupServiceTest, ADirectoryKeepsItsNodeButARacingRenameIsRepeated) {
   run_task(fs_->rename(root_, "first", root_, "second"));
   EXPECT_EQ(get_node_id("second"), node_id);
 
-  kernel_.has_directory_lock = true;
+  kernel_.has_inode_lock = true;
   run_task(fs_->rename(root_, "second", root_, "third"));
   EXPECT_EQ(get_error_number(look_up("third")), ESTALE);
   EXPECT_EQ(get_node_id("third"), node_id);
