@@ -217,10 +217,17 @@ Task<bool> KernelCache::fetch_attributes(NodePointer node, const Request* lock_h
 
 Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) {
   KernelInode& kernel = node->kernel;
-  if (node->writable_handle_count > 0 && kernel.write_end_offset > size) co_return false;
+
   kernel.attributes.size = std::min(kernel.attributes.size, size);
   kernel.min_size = std::min(kernel.min_size, size);
   kernel.mark_outdated();
+  // The end of a write would raise the size again. A reload shows that the write has finished.
+  const std::function<bool()> is_write_finished = [&] {
+    return node->writable_handle_count == 0 || kernel.write_end_offset <= size;
+  };
+  if (!is_write_finished()) start_reload(node);
+  co_await context_.clock.wait_until(is_write_finished, kReloadTimeout);
+  if (!is_write_finished()) co_return false;
   // The fetch that changes the size then waits for the page, so it is the other one that returns.
   constexpr size_t kFetchCount = 2;
   const auto results = std::make_shared<std::multiset<bool>>();
