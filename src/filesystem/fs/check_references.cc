@@ -8,7 +8,7 @@ namespace {
 struct ReferenceCounts {
   uint64_t total_count = 0;
   uint64_t lock_count = 0;
-  uint64_t execution_count = 0;
+  int64_t execution_count = 0;
 };
 
 void check_lock_list(Scan& scan, Address address, const InodeSummary& inode, uint64_t lock_count) {
@@ -48,7 +48,7 @@ void check_references(Scan& scan, const Superblock& superblock) {
       ++(record.is_lock() ? report.lock_count : report.hold_count);
       ++counts[record.inode].total_count;
       counts[record.inode].lock_count += record.is_lock() ? 1 : 0;
-      counts[record.inode].execution_count += record.kind == StateKind::kExecutionHold ? 1 : 0;
+      counts[record.inode].execution_count += get_execution_weight(record.kind);
     }
   }
   for (const auto& [address, inode] : scan.inodes) {

@@ -18,7 +18,7 @@ struct InodeSummary {
   Address parent = 0;
   uint32_t reference_count = 0;
   LockIndex first_lock = 0;
-  uint32_t execution_count = 0;
+  int32_t execution_count = 0;
 };
 
 struct EntrySummary {

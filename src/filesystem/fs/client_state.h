@@ -41,17 +41,21 @@ struct Hold {
 };
 
 struct InodeUse {
-  bool is_open() const { return open_count > 0 || execution_count > 0; }
+  bool is_open() const { return open_count > 0 || execution_count > 0 || writer_count > 0; }
   bool needs_hold() const { return is_open() || (pin_count > 0 && is_unlinked); }
   StateKind get_hold_kind() const {
+    if (writer_count > 0) return StateKind::kWriteHold;
     return execution_count > 0 ? StateKind::kExecutionHold : StateKind::kHold;
   }
 
   InodeId inode;
   uint64_t pin_count = 0;
   uint64_t open_count = 0;
-  uint64_t execution_count = 0;  // The opens with OpenAccess::kExecute, which `open_count` omits.
-  bool is_unlinked = false;      // By this client.
+  // The opens with OpenAccess::kExecute and kWriteExecutable, which `open_count` omits. One of the
+  // two is 0.
+  uint64_t execution_count = 0;
+  uint64_t writer_count = 0;
+  bool is_unlinked = false;  // By this client.
   // Oldest first. update_holds keeps at most one.
   std::vector<Hold> holds;
 };

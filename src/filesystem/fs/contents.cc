@@ -40,7 +40,8 @@ void record_data_change(Transaction& transaction, InodeId id, const BlockMap& ma
 
 bool has_options(const InodeUpdate& update) {
   return update.options != nullptr &&
-         (update.options->clears_set_id_bits || update.options->check_permission);
+         (update.options->clears_set_id_bits || update.options->check_permission ||
+          update.options->expected_data_version);
 }
 
 std::optional<Error> apply_options(Transaction& transaction, const InodeUpdate& update,
@@ -52,6 +53,13 @@ std::optional<Error> apply_options(Transaction& transaction, const InodeUpdate& 
     transaction.expect(MINITX_INODE_FIELD(id, user_id), view_bytes(inode.user_id));
     transaction.expect(MINITX_INODE_FIELD(id, group_id), view_bytes(inode.group_id));
     if (auto error = check_permission(make_attributes(get_inode_address(id), inode))) return error;
+  }
+  if (const auto& version = update.options->expected_data_version) {
+    transaction.expect(MINITX_INODE_FIELD(id, data_version), view_bytes(inode.data_version));
+    if (inode.data_version != *version) {
+      return make_errno(EAGAIN, "inode_number={} has data_version={:#x}, expected={:#x}", id.number,
+                        inode.data_version, *version);
+    }
   }
   const uint16_t set_id_bits = (inode.permissions & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID;
   const uint16_t cleared = inode.permissions & ~set_id_bits;

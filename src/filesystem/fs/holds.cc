@@ -15,14 +15,10 @@ struct CheckedOpen {
   std::optional<Attributes> attributes;  // Set once the options are checked.
 };
 
-uint64_t InodeUse::*get_open_count_member(OpenAccess access) {
-  return access == OpenAccess::kExecute ? &InodeUse::execution_count : &InodeUse::open_count;
-}
-
-// Returns the first hold of the current epoch and the needed kind, or the end.
-auto find_current_hold(const ClientState& state, InodeUse& use) {
+// Returns the first hold of the current epoch and of `kind`, or the end.
+auto find_current_hold(const ClientState& state, InodeUse& use, StateKind kind) {
   return std::ranges::find_if(use.holds, [&](const Hold& hold) {
-    return hold.epoch == state.hold_epoch && hold.stored.reference.kind == use.get_hold_kind();
+    return hold.epoch == state.hold_epoch && hold.stored.reference.kind == kind;
   });
 }
 
@@ -54,10 +50,10 @@ Task<> check_nested_open(Transaction& transaction, InodeId id, CheckedOpen& open
 Task<Hold> add_hold(Transaction& transaction, InodeId id, StateKind kind, CheckedOpen* open) {
   transaction.omit_fence();
   const Inode inode = co_await load_referable_inode(transaction, id);
+  co_await count_added_hold(transaction, id, inode, kind);
   const ClientId client = co_await register_client(transaction.get_volume(), id.get_node_id());
   Hold hold = co_await create_hold(transaction, get_inode_address(id), client, kind);
   add_to_reference_count(transaction, id, 1);
-  if (kind == StateKind::kExecutionHold) add_execution(transaction, id, inode);
   if (open != nullptr) {
     co_await commit_open(transaction, id, inode, *open);
   } else {
@@ -99,9 +95,22 @@ Task<> end_use(Volume& volume, InodeId inode, uint64_t InodeUse::*count, const c
   if (--(use->second.*count) > 0) co_return kDone;
   const Result<> updated = co_await update_holds(volume, inode.generation).capture();
   if (updated.ok()) co_return kDone;
-  // An execution hold that could not be replaced by a plain one would keep denying writes.
-  if (count == &InodeUse::execution_count) request_repair(volume);
+  // A hold that could not be replaced by a plain one would keep causing ETXTBSY.
+  if (count == &InodeUse::execution_count || count == &InodeUse::writer_count)
+    request_repair(volume);
   co_return updated.error();
+}
+
+// Does nothing if `use` has a current hold of `kind`, or needs none.
+Task<> ensure_hold(Volume& volume, InodeUse& use, StateKind kind, CheckedOpen* open) {
+  if (!use.needs_hold() || find_current_hold(volume.state, use, kind) != use.holds.end())
+    co_return kDone;
+  const auto stage = [&](Transaction& transaction) {
+    return add_hold(transaction, use.inode, kind, open);
+  };
+  Hold hold = co_await run_transaction(volume, stage);
+  attach_hold(volume, use, std::move(hold));
+  co_return kDone;
 }
 
 // Like update_holds. If it adds a hold and `open` is not null, it also checks that open.
@@ -110,19 +119,19 @@ Task<> update_holds_for_open(Volume& volume, uint64_t generation, CheckedOpen* o
   const KeyedMutex::Guard guard = co_await state.hold_mutex.acquire(generation);
   if (!state.inode_uses.contains(generation)) co_return kDone;
   InodeUse& use = state.inode_uses.at(generation);
-  Error error;
-  if (use.needs_hold() && find_current_hold(state, use) == use.holds.end()) {
-    const auto stage = [&](Transaction& transaction) {
-      return add_hold(transaction, use.inode, use.get_hold_kind(), open);
-    };
-    Result<Hold> hold = co_await run_transaction(volume, stage).capture();
-    error = hold.error();
-    if (hold.ok()) attach_hold(volume, use, *std::move(hold));
+  StateKind kind = use.get_hold_kind();
+  Result<> held = co_await ensure_hold(volume, use, kind, open).capture();
+  if (held.error().number == ETXTBSY &&
+      (open == nullptr || get_hold_kind(open->options.access) != kind)) {
+    // The denial concerns another open, which fails by itself or has lost its hold in an expiry.
+    kind = StateKind::kHold;
+    held = co_await ensure_hold(volume, use, kind, open).capture();
   }
+  Error error = held.error();
   while (use.holds.size() > (use.needs_hold() ? 1 : 0)) {
     // The current hold stays, or else the newest.
     auto hold = use.holds.begin();
-    if (use.needs_hold() && hold == find_current_hold(state, use)) ++hold;
+    if (use.needs_hold() && hold == find_current_hold(state, use, kind)) ++hold;
     Task<> release = release_hold(volume, std::move(*hold));
     use.holds.erase(hold);
     const Result<> released = co_await release.capture();
@@ -140,7 +149,13 @@ Task<> count_open(Volume& volume, InodeId inode, CheckedOpen* open) {
   // Key 0 of the mutex is not an inode's.
   if (inode.get_type() == 0) co_return make_errno(ESTALE, "invalid inode: number={}", inode.number);
   const OpenAccess access = open != nullptr ? open->options.access : OpenAccess::kRead;
-  ++(get_inode_use(volume, inode).*get_open_count_member(access));
+  InodeUse& use = get_inode_use(volume, inode);
+  if (get_execution_weight(use.get_hold_kind()) * get_execution_weight(get_hold_kind(access)) < 0) {
+    co_return make_errno(
+        ETXTBSY, "file is busy on this client: inode_number={} execution_count={} writer_count={}",
+        inode.number, use.execution_count, use.writer_count);
+  }
+  ++(use.*get_open_count_member(access));
   Result<> opened = co_await update_holds_for_open(volume, inode.generation, open).capture();
   if (opened.ok() && open != nullptr && !open->attributes) {
     const auto stage = [=](Transaction& transaction) {
@@ -154,6 +169,16 @@ Task<> count_open(Volume& volume, InodeId inode, CheckedOpen* open) {
 }
 
 }  // namespace
+
+StateKind get_hold_kind(OpenAccess access) {
+  if (access == OpenAccess::kWriteExecutable) return StateKind::kWriteHold;
+  return access == OpenAccess::kExecute ? StateKind::kExecutionHold : StateKind::kHold;
+}
+
+uint64_t InodeUse::*get_open_count_member(OpenAccess access) {
+  if (access == OpenAccess::kWriteExecutable) return &InodeUse::writer_count;
+  return access == OpenAccess::kExecute ? &InodeUse::execution_count : &InodeUse::open_count;
+}
 
 InodeUse& get_inode_use(Volume& volume, InodeId inode) {
   InodeUse& use = volume.state.inode_uses[inode.generation];
@@ -174,7 +199,7 @@ Task<> update_holds(Volume& volume, uint64_t generation) {
 Task<> begin_open(Volume& volume, InodeId inode) { return count_open(volume, inode, nullptr); }
 
 Task<Attributes> begin_checked_open(Volume& volume, InodeId inode, OpenOptions options) {
-  if (options.access == OpenAccess::kExecute && inode.get_type() != S_IFREG) {
+  if (get_hold_kind(options.access) != StateKind::kHold && inode.get_type() != S_IFREG) {
     co_return make_errno(EACCES, "cannot execute inode_number={} of type={:#o}", inode.number,
                          inode.get_type());
   }

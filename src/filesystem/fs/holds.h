@@ -5,6 +5,9 @@
 
 namespace minitx::fs {
 
+StateKind get_hold_kind(OpenAccess access);
+uint64_t InodeUse::*get_open_count_member(OpenAccess access);
+
 InodeUse& get_inode_use(Volume& volume, InodeId inode);
 // Adds a committed hold to its InodeUse.
 void attach_hold(Volume& volume, InodeUse& use, Hold hold);

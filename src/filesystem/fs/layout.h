@@ -102,8 +102,8 @@ struct DirectorySize {
 // Valid only if Inode::extension_state is kValidExtension, which is final. Version 3 stored a list
 // of leases in these bytes, with the states 0 and 1.
 struct InodeExtension {
-  uint32_t execution_count;  // See write_denial.h.
   uint32_t reserved;
+  int32_t execution_count;  // See write_denial.h.
 };
 inline constexpr uint8_t kValidExtension = 2;
 
@@ -149,7 +149,7 @@ struct Inode {
   bool matches(InodeId id) const { return (generation & ~kUnlinkedFlag) == id.generation; }
   bool is_unlinked() const { return (generation & kUnlinkedFlag) != 0; }
   bool has_extension() const { return extension_state == kValidExtension; }
-  uint32_t get_execution_count() const { return has_extension() ? extension.execution_count : 0; }
+  int32_t get_execution_count() const { return has_extension() ? extension.execution_count : 0; }
 };
 static_assert(sizeof(Inode) == 256);
 

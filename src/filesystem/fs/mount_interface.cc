@@ -66,6 +66,14 @@ Task<Attributes> MountInterface::open_inode(InodeId inode, OpenOptions options) 
   return begin_checked_open(*volume_, inode, std::move(options));
 }
 
+Task<Attributes> MountInterface::create_and_open(InodeId directory, std::string name,
+                                                 CreateOptions options, OpenAccess access) const {
+  options.opens_inode = true;
+  return run_transaction(*volume_, [=, name = std::move(name)](Transaction& transaction) {
+    return create_inode(transaction, {directory, name}, S_IFREG, options, {}, access);
+  });
+}
+
 Task<> MountInterface::close_inode(InodeId inode, OpenAccess access) const {
   return end_open(*volume_, inode, access);
 }

@@ -38,6 +38,9 @@ class MountInterface {
 
   // Like FileSystem::open_inode. A nested open takes one read.
   Task<Attributes> open_inode(InodeId inode, OpenOptions options) const;
+  // Like FileSystem::create of a regular file with CreateOptions::opens_inode.
+  Task<Attributes> create_and_open(InodeId directory, std::string name, CreateOptions options,
+                                   OpenAccess access) const;
   // `access` is that of the open. CreateOptions::opens_inode counts as OpenAccess::kWrite.
   Task<> close_inode(InodeId inode, OpenAccess access) const;
 

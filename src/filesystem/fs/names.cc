@@ -131,7 +131,8 @@ RemovalTask run_removal(Volume& volume, Stage stage) {
 }  // namespace
 
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
-                              const CreateOptions& options, std::string_view link_target) {
+                              const CreateOptions& options, std::string_view link_target,
+                              OpenAccess access) {
   Volume& volume = transaction.get_volume();
   const NodeId node_id = co_await choose_node(volume, name.directory, type, options.node_id,
                                               transaction.get_deadline());
@@ -150,7 +151,11 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
   std::optional<Hold> hold;
   if (options.opens_inode) {
     const ClientId client = co_await register_client(volume, get_node_id(address));
-    hold = co_await create_hold(transaction, address, client);
+    hold = co_await create_hold(transaction, address, client, get_hold_kind(access));
+    if (const int32_t weight = get_execution_weight(get_hold_kind(access)); weight != 0) {
+      inode.extension = {.execution_count = weight};
+      inode.extension_state = kValidExtension;
+    }
     inode.reference_count = 1;
   }
   transaction.create(address, view_bytes(inode));
@@ -159,7 +164,7 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
   co_await transaction.commit();
   if (hold) {
     InodeUse& use = get_inode_use(volume, make_inode_id(address, inode.generation));
-    ++use.open_count;
+    ++(use.*get_open_count_member(access));
     attach_hold(volume, use, *std::move(hold));
   }
   co_return make_attributes(address, inode);

@@ -21,9 +21,10 @@ struct HeldInode {
 };
 using UnlinkedInode = std::optional<HeldInode>;
 
-// `link_target` is empty unless `type` is S_IFLNK.
+// `link_target` is empty unless `type` is S_IFLNK. `access` is for CreateOptions::opens_inode.
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
-                              const CreateOptions& options, std::string_view link_target);
+                              const CreateOptions& options, std::string_view link_target,
+                              OpenAccess access = OpenAccess::kWrite);
 // Stores the new attributes of `inode` in `attributes`, unless that is null.
 Task<> link_inode(Transaction& transaction, InodeId inode, Name name,
                   Attributes* attributes = nullptr);

@@ -19,9 +19,17 @@ enum class OpenAccess : uint8_t {
   kRead,
   // The open fails with ETXTBSY while any client has the file open with kExecute.
   kWrite,
+  // Like kWrite. Until the close, each open with kExecute by any client fails with ETXTBSY.
+  kWriteExecutable,
   // Until the close, each change of the file's data or size by any client fails with ETXTBSY.
   kExecute
 };
+
+// Returns the access for writing a file with `mode`. Only a file with an execute bit gets
+// kWriteExecutable, which costs two more updates if this client also has the file open for reading.
+constexpr OpenAccess get_write_access(uint32_t mode) {
+  return (mode & 0111) != 0 ? OpenAccess::kWriteExecutable : OpenAccess::kWrite;
+}
 
 struct EntryName {
   InodeId directory;
@@ -42,6 +50,8 @@ struct UpdateOptions {
   // If set, the update fails with the error that this returns. It may be called with stale values
   // first, and may use only `mode`, `user_id` and `group_id`.
   std::function<std::optional<Error>(const Attributes&)> check_permission;
+  // If set, the update of a regular file fails with EAGAIN unless it has this data version.
+  std::optional<uint64_t> expected_data_version;
 };
 
 enum class WriteMode : uint8_t {

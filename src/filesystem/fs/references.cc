@@ -31,7 +31,7 @@ Task<bool> remove_hold(Transaction& transaction, const StoredReference& hold, In
     if (!is_freed) co_return false;
   } else {
     add_to_reference_count(transaction, id, -1);
-    if (hold.reference.kind == StateKind::kExecutionHold) remove_execution(transaction, id);
+    count_removed_hold(transaction, id, hold.reference.kind);
     // A gap map that the cached inode lacks stays until a later close.
     if (id.get_type() == S_IFREG && inode.pointers.back() != 0)
       transaction.start_on_commit(hold.address, free_unused_gap_map(transaction.get_volume(), id));

@@ -34,8 +34,15 @@ enum class StateKind : uint16_t {
   kVersion3Lease,  // A kHold whose other fields have no meaning. Nothing creates one.
   kLockWait,
   kExecutionHold,  // See write_denial.h.
-  kClosingLock
+  kClosingLock,
+  kWriteHold  // See write_denial.h.
 };
+
+// Returns what a record of `kind` adds to InodeExtension::execution_count.
+constexpr int32_t get_execution_weight(StateKind kind) {
+  if (kind == StateKind::kWriteHold) return -1;
+  return kind == StateKind::kExecutionHold ? 1 : 0;
+}
 
 // A superset of some node ids, modulo kBitCount.
 struct FencedNodes {
@@ -86,7 +93,7 @@ struct Reference {
 
   bool is_hold() const {
     return kind == StateKind::kHold || kind == StateKind::kVersion3Lease ||
-           kind == StateKind::kExecutionHold;
+           kind == StateKind::kExecutionHold || kind == StateKind::kWriteHold;
   }
   bool is_lock() const {
     return kind == StateKind::kRangeLock || kind == StateKind::kWholeFileLock ||

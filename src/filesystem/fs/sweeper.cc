@@ -262,7 +262,7 @@ Task<> wait_for_watcher(Volume& volume, ClientId client) {
   co_return kDone;
 }
 
-// Returns at most kMaxWatchedExecutionCount of the execution holds on `id`.
+// Returns at most kMaxWatchedExecutionCount of the execution or write holds on `id`.
 Task<std::vector<StoredReference>> find_execution_holds(Volume& volume, InodeId id) {
   Cycle cycle = {volume.groups.list_groups()};
   std::erase_if(cycle.remaining_groups,
@@ -273,7 +273,7 @@ Task<std::vector<StoredReference>> find_execution_holds(Volume& volume, InodeId 
     const std::vector<Unit> units = co_await read_used_units(volume, Table::kStates, groups, cycle);
     for (const Unit& unit : units) {
       const auto hold = parse_bytes<Reference>(unit.bytes);
-      if (hold.kind == StateKind::kExecutionHold && hold.inode == get_inode_address(id))
+      if (get_execution_weight(hold.kind) != 0 && hold.inode == get_inode_address(id))
         holds.push_back({unit.address, hold});
       if (holds.size() == kMaxWatchedExecutionCount) co_return holds;
     }
@@ -281,7 +281,7 @@ Task<std::vector<StoredReference>> find_execution_holds(Volume& volume, InodeId 
   co_return holds;
 }
 
-// Ends at the first live client, which denies writes in any case.
+// Ends at the first live client, which causes ETXTBSY in any case.
 Task<> sweep_executions(Volume& volume, InodeId id) {
   while (true) {
     const std::vector<StoredReference> holds = co_await find_execution_holds(volume, id);
@@ -307,7 +307,7 @@ Task<> release_everything(Volume& volume) {
   const uint64_t unregistration_key = (state.id.nonce | kMinNonce) ^ 2;
   state.tasks.start(unregistration_key, unregister_client(volume));
   for (auto& [generation, use] : state.inode_uses)
-    use.pin_count = use.open_count = use.execution_count = 0;
+    use.pin_count = use.open_count = use.execution_count = use.writer_count = 0;
   const std::vector<uint64_t> generations = list_held_generations(state);
   for (const uint64_t generation : generations) {
     (void)co_await update_holds(volume, generation).capture();

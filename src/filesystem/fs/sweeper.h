@@ -16,8 +16,8 @@ Task<> start_sweeper(Volume& volume);
 // Replaces this client's holds of earlier epochs and sweeps all groups, in the background and until
 // it succeeds.
 void request_repair(Volume& volume);
-// Releases the execution holds of dead clients on `id` in the background. In a large cluster, the
-// sweeper would need minutes to reach them.
+// Releases the execution or write holds of dead clients on `id` in the background. In a large
+// cluster, the sweeper would need minutes to reach them.
 void start_execution_sweep(Volume& volume, InodeId id);
 // See FileSystem::reclaim_abandoned.
 Task<> sweep_and_expire(Volume& volume);

@@ -9,6 +9,30 @@ void expect_extension_state(Transaction& transaction, InodeId id, const Inode& i
   transaction.expect(MINITX_INODE_FIELD(id, extension_state), view_bytes(inode.extension_state));
 }
 
+// Expects that the execution count is 0 or has `sign`, which is 1 or -1.
+Task<> expect_count_sign(Transaction& transaction, InodeId id, const Inode& inode, int64_t sign) {
+  const int32_t count = inode.extension.execution_count;
+  if (count * sign >= 0) {
+    const uint32_t mask = sign < 0 && count == 0 ? UINT32_MAX : uint32_t{1} << 31;
+    transaction.expect(MINITX_INODE_FIELD(id, extension.execution_count), view_bytes(count),
+                       view_bytes(mask));
+    co_return kDone;
+  }
+  // A compare of the exact count could fail for as long as clients start and stop.
+  const ByteView bytes = co_await transaction.fetch(get_inode_address(id), sizeof(Inode));
+  const auto current = parse_bytes<Inode>(bytes);
+  const int64_t client_count = -sign * current.get_execution_count();
+  if (!current.matches(id) || client_count <= 0) co_return make_restart();
+  start_execution_sweep(transaction.get_volume(), id);
+  co_return make_errno(ETXTBSY, "file is being {}: inode_number={} client_count={}",
+                       sign < 0 ? "executed" : "written", id.number, client_count);
+}
+
+void add_to_execution_count(Transaction& transaction, InodeId id, int64_t delta) {
+  static_assert(offsetof(InodeExtension, execution_count) == sizeof(uint32_t));
+  transaction.add(MINITX_INODE_FIELD(id, extension), delta * (int64_t{1} << 32));
+}
+
 }  // namespace
 
 Task<Inode> load_writable_file(Transaction& transaction, InodeId id) {
@@ -26,30 +50,25 @@ Task<> expect_not_executed(Transaction& transaction, InodeId id, const Inode& in
     expect_extension_state(transaction, id, inode);
     co_return kDone;
   }
-  if (inode.extension.execution_count == 0) {
-    transaction.expect(MINITX_INODE_FIELD(id, extension.execution_count), view_bytes(uint32_t{0}));
-    co_return kDone;
-  }
-  // A compare of the exact count could fail for as long as clients start and stop.
-  const ByteView bytes = co_await transaction.fetch(get_inode_address(id), sizeof(Inode));
-  const auto current = parse_bytes<Inode>(bytes);
-  if (!current.matches(id) || current.get_execution_count() == 0) co_return make_restart();
-  start_execution_sweep(transaction.get_volume(), id);
-  co_return make_errno(ETXTBSY, "file is being executed: inode_number={} client_count={}",
-                       id.number, current.get_execution_count());
+  co_return co_await expect_count_sign(transaction, id, inode, -1);
 }
 
-void add_execution(Transaction& transaction, InodeId id, const Inode& inode) {
+Task<> count_added_hold(Transaction& transaction, InodeId id, const Inode& inode, StateKind kind) {
+  const int32_t weight = get_execution_weight(kind);
+  if (weight == 0) co_return kDone;
   expect_extension_state(transaction, id, inode);
-  if (!inode.has_extension()) {
+  if (inode.has_extension()) {
+    co_await expect_count_sign(transaction, id, inode, weight);
+  } else {
     transaction.write(MINITX_INODE_FIELD(id, extension_state), view_bytes(kValidExtension));
     transaction.write(MINITX_INODE_FIELD(id, extension), view_bytes(InodeExtension{}));
   }
-  transaction.add(MINITX_INODE_FIELD(id, extension), 1);
+  add_to_execution_count(transaction, id, weight);
+  co_return kDone;
 }
 
-void remove_execution(Transaction& transaction, InodeId id) {
-  transaction.add(MINITX_INODE_FIELD(id, extension), -1);
+void count_removed_hold(Transaction& transaction, InodeId id, StateKind kind) {
+  add_to_execution_count(transaction, id, -get_execution_weight(kind));
 }
 
 }  // namespace minitx::fs

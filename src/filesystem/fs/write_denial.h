@@ -1,8 +1,9 @@
-// Denies changes of a file's data and size while a client executes it.
+// Denies changes of a file's data and size while a client executes it, and its execution while a
+// client has it open with OpenAccess::kWriteExecutable.
 //
-// Each such client has one hold of StateKind::kExecutionHold, which counts in
-// InodeExtension::execution_count. That count changes by add items, so any number of clients start
-// at once, and a change of the file compares it with 0.
+// Each such client has one hold of StateKind::kExecutionHold or kWriteHold, which counts as 1 or -1
+// in InodeExtension::execution_count. That count changes by add items, and the compares cover only
+// its sign, so any number of clients start at once.
 #pragma once
 
 #include "fs/inodes.h"
@@ -15,7 +16,9 @@ Task<Inode> load_writable_file(Transaction& transaction, InodeId id);
 // `inode` comes from load_inode.
 Task<> expect_not_executed(Transaction& transaction, InodeId id, const Inode& inode);
 
-void add_execution(Transaction& transaction, InodeId id, const Inode& inode);
-void remove_execution(Transaction& transaction, InodeId id);
+// These two account for a hold in the count. The first fails with ETXTBSY if the count has the
+// opposite sign.
+Task<> count_added_hold(Transaction& transaction, InodeId id, const Inode& inode, StateKind kind);
+void count_removed_hold(Transaction& transaction, InodeId id, StateKind kind);
 
 }  // namespace minitx::fs

@@ -207,7 +207,7 @@ TEST_F(CheckTest, FindsDataInARecordedGap) {
 TEST_F(CheckTest, FindsAWrongExecutionCount) {
   run_task(MountInterface(*fs_).open_inode(file_, {.access = OpenAccess::kExecute}));
   expect_consistent();
-  write_field(MINITX_INODE_FIELD(file_, extension), 2);
+  write_field(MINITX_INODE_FIELD(file_, extension), uint64_t{2} << 32);
   expect_problems({kReferenceCountMismatch});
 }
 

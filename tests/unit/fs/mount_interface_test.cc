@@ -87,6 +87,18 @@ TEST_F(MountInterfaceTest, ChecksPermissionAgainstTheOwnerAtTheCommit) {
   EXPECT_EQ(get_errno(mount_.set_attributes(file_, {.permissions = 0}, options)), 0);
 }
 
+TEST_F(MountInterfaceTest, TruncatesOnlyTheExpectedDataVersion) {
+  const auto truncate_version = [&](const Attributes& expected) {
+    return get_errno(mount_.set_attributes(file_, {.size = 0},
+                                           {.expected_data_version = expected.data_version}));
+  };
+  const Attributes earlier = run_task(process_->get_attributes(file_));
+  run_task(fs_->append(file_, "more"));
+  EXPECT_EQ(truncate_version(earlier), EAGAIN);
+  run_task(fs_->append(file_, "more"));
+  EXPECT_EQ(truncate_version(run_task(fs_->get_attributes(file_))), 0);
+}
+
 TEST_F(MountInterfaceTest, OpensOnlyTheInodeThatHasTheExpectedName) {
   const OpenOptions options = {.expected_name = EntryName{root_, "file"}};
   run_task(mount_.open_inode(file_, options));

@@ -11,6 +11,24 @@ class WriteDenialTest : public ProcessFixture {
     return mount.open_inode(file_, {.access = access});
   }
 
+  // Counts each open from its return until the start of its close.
+  Task<> open_and_close_repeatedly(MountInterface mount) {
+    for (int index = 0; index < 300; ++index) {
+      const auto access = static_cast<OpenAccess>(mount.draw_random_number() % 4);
+      co_await mount.sleep_for(std::chrono::microseconds(mount.draw_random_number() % 5000));
+      const Result<Attributes> opened = co_await open_file(mount, access).capture();
+      EXPECT_TRUE(opened.ok() || (opened.error().number == ETXTBSY && access != OpenAccess::kRead));
+      if (!opened.ok()) continue;
+      ++open_counts_[access];
+      EXPECT_EQ(open_counts_[OpenAccess::kExecute] * open_counts_[OpenAccess::kWriteExecutable], 0);
+      co_await mount.sleep_for(std::chrono::microseconds(mount.draw_random_number() % 2000));
+      --open_counts_[access];
+      co_await mount.close_inode(file_, access);
+    }
+    co_return kDone;
+  }
+
+  std::map<OpenAccess, int> open_counts_;
   const InodeId file_ = create_file_with_contents("program", "code");
   Process& runner_process_ = start_process();
   const MountInterface runner_{*runner_process_.file_system};
@@ -77,6 +95,32 @@ TEST_F(WriteDenialTest, AClientThatWasExpiredByMistakeDeniesWritesAgain) {
   cluster_.run_for(kClientTimeout);
   EXPECT_EQ(get_errno(fs_->write(file_, 0, "x")), ETXTBSY);
   EXPECT_EQ(expect_consistent().hold_count, 1);
+}
+
+TEST_F(WriteDenialTest, AFileCannotBeExecutedUntilItsLastWriterHasClosedItOrExpired) {
+  constexpr OpenAccess kAccess = OpenAccess::kWriteExecutable;
+  const InodeId file = run_task(writer_.create_and_open(root_, "new", {}, kAccess)).inode;
+  const auto execute_file = [&] {
+    return get_errno(runner_.open_inode(file, {.access = OpenAccess::kExecute}));
+  };
+  EXPECT_EQ(execute_file(), ETXTBSY);
+  run_task(start_mount().open_inode(file, {.access = kAccess}));
+  run_task(fs_->write(file, 0, "code"));
+  run_task(writer_.close_inode(file, kAccess));
+  EXPECT_EQ(execute_file(), ETXTBSY);
+  expect_consistent();
+  processes_.back().kill();
+  EXPECT_EQ(execute_file(), ETXTBSY);
+  cluster_.run_for(kClientTimeout * 11 / 10);
+  EXPECT_EQ(execute_file(), 0);
+}
+
+TEST_F(WriteDenialTest, RacingOpensNeverAdmitAWriterTogetherWithAnExecution) {
+  for (int index = 0; index < 8; ++index) {
+    start_task(open_and_close_repeatedly(index % 2 == 0 ? runner_ : writer_),
+               [](const Result<>& result) { EXPECT_TRUE(result.ok()) << result.error().message; });
+  }
+  expect_no_references(2);
 }
 
 TEST_F(WriteDenialTest, ClientsThatStartAtOnceDoNotFailEachOthersCompares) {
