@@ -75,13 +75,23 @@ Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   node->kernel.record_locked_request();
-  const fs::UpdateOptions options = make_update_options(request.get_caller(), node->kernel, update);
+  fs::UpdateOptions options = make_update_options(request.get_caller(), node->kernel, update);
   const bool may_be_cleanup = std::exchange(node->kernel.has_failed_write, false) &&
                               update.has_handle && update.changes.size &&
                               node->kernel.may_be_size(*update.changes.size);
   co_await context_.requests.begin_update(request, inode);
+  if (may_be_cleanup) {
+    // The truncation may remove the bytes of the failed write, and no others.
+    const fs::Attributes found = co_await context_.file_system.get_attributes(inode);
+    const auto [offset, data_version] = node->kernel.last_extension;
+    if (found.size != update.changes.size &&
+        (offset != update.changes.size || found.data_version != data_version)) {
+      co_return fs::make_errno(ESTALE, "inode_number={} has changed since a failed write",
+                               inode.number);
+    }
+    options.expected_data_version = found.data_version;
+  }
   const std::function<Task<fs::Attributes>()> make_task = [&] {
-    if (may_be_cleanup) return context_.file_system.get_attributes(inode);
     return context_.library.set_attributes(inode, update.changes, options);
   };
   fs::Result<fs::Attributes> current = co_await context_.retry_while_text_busy(make_task).capture();
@@ -90,12 +100,12 @@ Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
   const bool is_open_file = node->is_regular_file() && node->handle_count > 0;
   if (context_.is_removal_race(current.error()) && !is_open_file) {
     current = make_freed_attributes(node->inode->attributes, update.changes);
-  } else if (current.error().number == EPERM) {
+  } else if (current.error().number == EPERM || current.error().number == EAGAIN) {
     current = co_await context_.file_system.get_attributes(inode).capture();
     reply.message = StatusReply{ESTALE};
   }
   if (!current.ok()) co_return current.error();
-  if (may_be_cleanup && current->size != update.changes.size) reply.message = StatusReply{ESTALE};
+
   co_return co_await cache_.reply_under_lock(request, node, request.make_observation(*current),
                                              reply);
 }

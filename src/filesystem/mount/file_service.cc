@@ -8,16 +8,8 @@
 namespace minitx::mount {
 namespace {
 
-// The kernel's __FMODE_EXEC, among the flags of the open that execve makes.
-constexpr int kExecuteFlag = 0x20;
-
 bool is_read_only(const Node& node) {
   return (node.inode->attributes.mode & (S_IWUSR | S_IWGRP | S_IWOTH)) == 0;
-}
-
-fs::OpenAccess get_open_access(int open_flags) {
-  if ((open_flags & kExecuteFlag) != 0) return fs::OpenAccess::kExecute;
-  return (open_flags & O_ACCMODE) == O_RDONLY ? fs::OpenAccess::kRead : fs::OpenAccess::kWrite;
 }
 
 }  // namespace
@@ -68,7 +60,7 @@ Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_fla
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   co_await context_.requests.wait_for_abandoned_updates(inode.generation);
-  fs::OpenOptions options = {.access = get_open_access(open_flags)};
+  fs::OpenOptions options = {.access = get_open_access(open_flags, node->inode->attributes.mode)};
   if (node->is_name_cached && context_.nodes.get_nodes().contains(node->name.parent_id)) {
     options.expected_name = {context_.nodes.get_node(node->name.parent_id)->get_inode_id(),
                              node->name.name};
@@ -140,6 +132,9 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   const fs::UpdateOptions options = make_content_update_options(request.get_caller());
   const fs::WriteResult result =
       co_await context_.library.write(inode, offset, std::move(data), *mode, options);
+  if (!result.is_refused && result.offset + length == result.attributes.size) {
+    node->kernel.last_extension = {result.offset, result.attributes.data_version};
+  }
   // After a refusal the kernel has the current size, so a repetition of the call succeeds.
   LockedReply reply = {StatusReply{ESTALE}};
   if (!result.is_refused) {

@@ -218,16 +218,19 @@ Task<bool> KernelCache::fetch_attributes(NodePointer node, const Request* lock_h
 Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) {
   KernelInode& kernel = node->kernel;
 
-  kernel.attributes.size = std::min(kernel.attributes.size, size);
-  kernel.min_size = std::min(kernel.min_size, size);
-  kernel.mark_outdated();
   // The end of a write would raise the size again. A reload shows that the write has finished.
   const std::function<bool()> is_write_finished = [&] {
     return node->writable_handle_count == 0 || kernel.write_end_offset <= size;
   };
-  if (!is_write_finished()) start_reload(node);
+  if (!is_write_finished()) {
+    kernel.request_reload();
+    start_reload(node);
+  }
   co_await context_.clock.wait_until(is_write_finished, kReloadTimeout);
-  if (!is_write_finished()) co_return false;
+  if (!is_write_finished() || node->inode->attributes.size != size) co_return false;
+  kernel.attributes.size = std::min(kernel.attributes.size, size);
+  kernel.min_size = std::min(kernel.min_size, size);
+  kernel.mark_outdated();
   // The fetch that changes the size then waits for the page, so it is the other one that returns.
   constexpr size_t kFetchCount = 2;
   const auto results = std::make_shared<std::multiset<bool>>();
@@ -237,7 +240,9 @@ Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) 
         [results](const fs::Result<bool>& result) { results->insert(result.ok() && *result); });
   }
   const std::function<bool()> is_decided = [&] {
-    return results->contains(true) || results->size() == kFetchCount;
+    // After a further change of the size, both fetches can wait.
+    return results->contains(true) || results->size() == kFetchCount ||
+           node->inode->attributes.size != size;
   };
   co_await context_.clock.wait_until(is_decided, context_.options.timeout);
   co_return results->contains(true);
@@ -259,7 +264,7 @@ Task<Bytes> KernelCache::read_pages(NodePointer node, uint64_t offset, size_t le
     if (size < kernel.max_size) {
       const bool is_lowered = co_await lower_size_during_fill(node, size);
       context_.requests.start_background_task(apply_attributes(node, observed));
-      if (size < inode.attributes.size || (is_lowered && size < kernel.attributes.size)) continue;
+      if (size != inode.attributes.size || (is_lowered && size < kernel.attributes.size)) continue;
       if (!is_lowered && size < kernel.max_size) {
         co_return fs::make_errno(ESTALE, "inode_number={} was truncated: size={} kernel_size={}",
                                  node->get_inode_id().number, size, kernel.max_size);

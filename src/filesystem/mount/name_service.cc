@@ -56,11 +56,9 @@ fs::RemovalCheck NameService::make_removal_check(const Caller& caller, const Ent
   return check;
 }
 
-Task<fs::Attributes> NameService::create_inode(Request& request, const Entry& entry,
-                                               fs::CreateOptions options, std::string link_target) {
+Task<fs::Attributes> NameService::run_creation(Request& request, const Entry& entry,
+                                               Task<fs::Attributes> creation) {
   co_await context_.requests.begin_update(request, make_update_keys(entry));
-  auto creation = start_creation(context_.file_system, entry.directory.inode, entry.name.name,
-                                 options, std::move(link_target));
   co_return co_await context_.run_in_directory(std::move(creation));
 }
 
@@ -69,7 +67,9 @@ Task<> NameService::make_node(Request& request, Name name, uint32_t mode, uint64
   const Entry entry = make_entry(std::move(name));
   const fs::CreateOptions options =
       make_create_options(request.get_caller(), entry.directory, mode, device);
-  const fs::Attributes attributes = co_await create_inode(request, entry, options, link_target);
+  auto creation = start_creation(context_.file_system, entry.directory.inode, entry.name.name,
+                                 options, link_target);
+  const fs::Attributes attributes = co_await run_creation(request, entry, std::move(creation));
   co_return co_await lookups_.send_entry(request, entry.name, attributes, std::move(link_target));
 }
 
@@ -82,7 +82,8 @@ Task<fs::Attributes> NameService::truncate_file(Request& request, fs::InodeId in
 
 Task<std::optional<fs::Attributes>> NameService::open_existing_file(Request& request,
                                                                     const Entry& entry,
-                                                                    int open_flags) {
+                                                                    int open_flags,
+                                                                    fs::OpenAccess access) {
   const std::string& name = entry.name.name;
   const auto found = co_await context_.file_system.lookup(entry.directory.inode, name).capture();
   if (found.error().number == ENOENT || found.error().number == ESTALE) co_return std::nullopt;
@@ -99,7 +100,7 @@ Task<std::optional<fs::Attributes>> NameService::open_existing_file(Request& req
     open_retries_.expect_retry(entry.name);
     co_return fs::make_errno(ESTALE, "another mount has created name=\"{}\"", name);
   }
-  const fs::OpenOptions options = {.access = fs::OpenAccess::kWrite};
+  const fs::OpenOptions options = {.access = access};
   const auto opened = co_await context_.library.open_inode(found->inode, options).capture();
   if (opened.error().number == ESTALE) co_return std::nullopt;
   if (!opened.ok()) co_return opened.error();
@@ -112,17 +113,19 @@ Task<std::optional<fs::Attributes>> NameService::open_existing_file(Request& req
 
 Task<> NameService::create_file(Request& request, Name name, uint32_t mode, int open_flags) {
   const Entry entry = make_entry(std::move(name));
-  fs::CreateOptions options = make_create_options(request.get_caller(), entry.directory, mode, 0);
-  options.opens_inode = true;
-  const std::string no_target;
+  const fs::CreateOptions options =
+      make_create_options(request.get_caller(), entry.directory, mode, 0);
+  const fs::OpenAccess access = get_open_access(open_flags, mode);
   std::optional<fs::Attributes> attributes;
   while (!attributes) {
     const Clock::Time start_time = context_.clock.get_time();
-    const auto created = co_await create_inode(request, entry, options, no_target).capture();
+    auto creation =
+        context_.library.create_and_open(entry.directory.inode, entry.name.name, options, access);
+    const auto created = co_await run_creation(request, entry, std::move(creation)).capture();
     if (created.ok()) {
       attributes = *created;
     } else if (created.error().number == EEXIST && (open_flags & O_EXCL) == 0) {
-      attributes = co_await open_existing_file(request, entry, open_flags);
+      attributes = co_await open_existing_file(request, entry, open_flags, access);
       if (!attributes) co_await open_retries_.delay_next_attempt(start_time);
     } else {
       co_return created.error();
@@ -133,10 +136,10 @@ Task<> NameService::create_file(Request& request, Name name, uint32_t mode, int 
   const auto node =
       co_await lookups_.add_node(entry.name, request.make_observation(*attributes)).capture();
   if (!node.ok()) {
-    references_.start_close(attributes->inode, fs::OpenAccess::kWrite);
+    references_.start_close(attributes->inode, access);
     co_return node.error();
   }
-  const OpenReply file = files_.add_handle(*node, open_flags, fs::OpenAccess::kWrite);
+  const OpenReply file = files_.add_handle(*node, open_flags, access);
   if (!request.send_reply(CreateReply{lookups_.make_entry_reply(**node), file})) {
     files_.remove_handle(file.handle_id);
     references_.drop_lookups(*node, 1);

@@ -39,11 +39,11 @@ class NameService {
   Entry make_entry(Name name) const;
   static UpdateKeys make_update_keys(const Entry& entry, UpdateKeys keys = {});
   static fs::RemovalCheck make_removal_check(const Caller& caller, const Entry& entry);
-  Task<fs::Attributes> create_inode(Request& request, const Entry& entry, fs::CreateOptions options,
-                                    std::string link_target);
+  Task<fs::Attributes> run_creation(Request& request, const Entry& entry,
+                                    Task<fs::Attributes> creation);
   // Serves a create without O_EXCL. Returns std::nullopt if the name is gone again.
   Task<std::optional<fs::Attributes>> open_existing_file(Request& request, const Entry& entry,
-                                                         int open_flags);
+                                                         int open_flags, fs::OpenAccess access);
   Task<fs::Attributes> truncate_file(Request& request, fs::InodeId inode);
   // Runs an update that removes or replaces `target`, and sends the reply. Returns whether the
   // kernel got it.

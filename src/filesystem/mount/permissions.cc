@@ -27,6 +27,13 @@ uint32_t get_open_mask(int open_flags) {
   return (access_mode != O_WRONLY ? R_OK : 0) | (writes ? W_OK : 0);
 }
 
+fs::OpenAccess get_open_access(int open_flags, uint32_t mode) {
+  // This is the kernel's __FMODE_EXEC, among the flags of the open that execve makes.
+  constexpr int kExecuteFlag = 0x20;
+  if ((open_flags & kExecuteFlag) != 0) return fs::OpenAccess::kExecute;
+  return (open_flags & O_ACCMODE) == O_RDONLY ? fs::OpenAccess::kRead : fs::get_write_access(mode);
+}
+
 fs::UpdateOptions make_content_update_options(const Caller& caller) {
   return {.clears_set_id_bits = caller.user_id != 0};
 }
