@@ -121,13 +121,13 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   const fs::InodeId inode = node->get_inode_id();
   const size_t length = data.size();
   node->kernel.record_locked_request();
+  node->kernel.has_failed_write = true;
   Handle& handle = handles_.at(handle_id);
   const fs::Result<fs::WriteMode> mode = select_write_mode(handle, offset, open_flags);
   if (!mode.ok()) co_return mode.error();
   const bool may_continue = *mode == fs::WriteMode::kAppend;
   handle.append_end_offset = may_continue ? std::optional(offset + length) : std::nullopt;
   node->kernel.write_end_offset = offset + length;
-  node->kernel.has_failed_write = true;
   co_await context_.requests.begin_update(request, inode);
   const fs::UpdateOptions options = make_content_update_options(request.get_caller());
   const fs::WriteResult result =

@@ -14,10 +14,13 @@ class HelperService {
   // The lookup of a name above fs::kMaxNameBytes fails with this error, which no other cause gives.
   static constexpr int kProbeErrorNumber = EDOM;
 
-  explicit HelperService(Context& context) : nodes_(context.nodes) {}
+  explicit HelperService(Context& context) : context_(context) {}
 
   Task<> look_up(Request& request, Name name) {
-    const NodePointer node = nodes_.find_node(name);
+    const NodePointer node = context_.nodes.find_node(name);
+    // The kernel then discards the attributes. With a new size, the lookup would wait for page
+    // fills.
+    if (node && node->is_regular_file()) context_.kernel.expire_attributes(node->id);
     if (!node) {
       const bool is_probe = name.name.size() > fs::kMaxNameBytes;
       request.send_reply(StatusReply{is_probe ? kProbeErrorNumber : ENOENT});
@@ -29,7 +32,7 @@ class HelperService {
 
   // `is_forced` is true for FUSE_SETATTR, which changes nothing.
   Task<> get_attributes(Request& request, FuseNodeId node_id, bool is_forced) {
-    KernelInode& kernel = nodes_.get_node(node_id)->kernel;
+    KernelInode& kernel = context_.nodes.get_node(node_id)->kernel;
     if (is_forced) {
       kernel.record_locked_request();
       kernel.record_forced_reply();
@@ -39,7 +42,7 @@ class HelperService {
   }
 
  private:
-  NodeTable& nodes_;
+  Context& context_;
 };
 
 }  // namespace minitx::mount

@@ -111,6 +111,14 @@ TEST_F(FileServiceTest, TheKernelsTruncationAfterAFailedWriteRemovesNoAppend) {
   EXPECT_EQ(read_stored_bytes(), "old1");
 }
 
+TEST_F(FileServiceTest, TheKernelsTruncationAfterAnUnsupportedWriteRemovesNoAppend) {
+  const HandleId handle_id = open_file(node_id_, O_WRONLY);
+  run_task(fs_->append(file_, "1"));
+  ASSERT_EQ(write_file(handle_id, 9, "own", O_APPEND), EOPNOTSUPP);
+  EXPECT_EQ(set_attributes(node_id_, {.changes = {.size = 3}, .has_handle = true}), ESTALE);
+  EXPECT_EQ(read_stored_bytes(), "old1");
+}
+
 TEST_F(FileServiceTest, AnOpenValidatesACachedName) {
   options_.cache_timeout = 1s;
   ASSERT_EQ(get_node_id(), node_id_);
