@@ -25,3 +25,5 @@ In a trace of `/dev/fuse`, such a caller's requests for a read into a mapping an
 each `read` also reads two files in `/proc`.
 
 **Tests.** `test_a_writeback_does_not_drop_the_pages_of_its_mount`, `test_a_read_into_a_mapping_survives_an_invalidation`.
+
+**Outcome.** A writable shared mapping now fails with `ENODEV`, so no writeback exists. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

@@ -1,4 +1,4 @@
-# CALL1: two mounts renamed one file to the same name, and both calls succeeded (open)
+# CALL1: two mounts renamed one file to the same name, and both calls succeeded
 
 **Found by** an independent model-run test of the mount. Release 0.3.0 has it too.
 
@@ -16,3 +16,5 @@ With a `--cache-timeout`, the first lookup may send no request.
 
 **Tests.** `test_one_of_two_racing_renames_succeeds`, `test_a_lookup_finds_the_new_name_of_the_previous_lookups_inode`, and
 `test_one_of_two_racing_renames_of_untraced_callers_succeeds`, an expected failure.
+
+**Outcome.** Each name of a file has its own node id, and the lookup of a renamed directory under its parent's lock makes the kernel repeat the call. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

@@ -1,4 +1,4 @@
-# KILL1: a user's `ftruncate` or `fallocate` undid another mount's `chmod` (partly open)
+# KILL1: a user's `ftruncate` or `fallocate` undid another mount's `chmod`
 
 **Found by** an independent model-run check of the fix of [LAST3](LAST3.md), which had copied the mistake from truncations to `fallocate`.
 
@@ -14,3 +14,5 @@ For the owner's own `fallocate`, see [KILL6](KILL6.md).
 **Cost.** One more update for a truncation of a set-id file.
 
 **Test.** `test_clearing_the_set_id_bits_undoes_no_racing_chmod`, whose last assertion is an expected failure.
+
+**Outcome.** With `FUSE_HANDLE_KILLPRIV_V2` the kernel sends no mode, and the update clears the bits at its commit. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

@@ -1,4 +1,4 @@
-# KILL3: a killed process waits for one timeout per changed page or file (open)
+# KILL3: a killed process waits for one timeout per changed page or file
 
 **Found by** an independent model-run check of the fix of [LAST1](LAST1.md), which caused it.
 
@@ -12,3 +12,5 @@
 showed LAST1's lost write again, so it was undone.
 
 **Test.** `test_a_killed_process_waits_for_one_timeout_of_its_writebacks`, an expected failure.
+
+**Outcome.** A writable shared mapping now fails with `ENODEV`, so no writeback exists. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

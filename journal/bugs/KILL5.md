@@ -1,4 +1,4 @@
-# KILL5: a `close` gave `EIO` while writebacks from before its lock made progress (open)
+# KILL5: a `close` gave `EIO` while writebacks from before its lock made progress
 
 **Found by** an independent model-run check of the fix of [WAIT1](WAIT1.md).
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried.
 
 **Test.** `test_a_close_waits_for_writebacks_from_before_its_lock`, an expected failure.
+
+**Outcome.** A writable shared mapping now fails with `ENODEV`, so no writeback exists. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

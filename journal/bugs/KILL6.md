@@ -1,4 +1,4 @@
-# KILL6: the owner's `fallocate` undid another mount's `chmod` (open)
+# KILL6: the owner's `fallocate` undid another mount's `chmod`
 
 **Found by** an independent model-run check of the fix of [KILL1](KILL1.md).
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried. With `FUSE_CAP_HANDLE_KILLPRIV_V2` the kernel would send no mode, and the mount would have to clear the bits in `chown` too.
 
 **Test.** `test_a_fallocate_by_the_owner_undoes_no_racing_chmod`, an expected failure.
+
+**Outcome.** With `FUSE_HANDLE_KILLPRIV_V2` the kernel sends no mode, and the update clears the bits at its commit. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

@@ -1,4 +1,4 @@
-# LAST1: killing one process ended another's writebacks, which then overwrote later writes (partly open)
+# LAST1: killing one process ended another's writebacks, which then overwrote later writes
 
 **Found by** an independent model-run test of the clients.
 
@@ -13,3 +13,5 @@ before the stores were written. They then overwrote another mount's later, synce
 The kernel's wait ends only with the reply, and after the reply `munmap` waits for nothing. Making `close` wait would still leave a `munmap` after `close`, so that was not built.
 
 **Tests.** `test_a_killed_process_ends_no_writeback_of_another`. `test_a_process_that_waits_for_a_writeback_can_be_killed` is expected to fail.
+
+**Outcome.** A writable shared mapping now fails with `ENODEV`, so no writeback exists. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

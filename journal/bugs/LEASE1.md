@@ -20,3 +20,5 @@ Waiting up to 2 s for either mount to get below the limit made a concurrent `msy
 
 **Tests.** `test_munmap_waits_for_a_paused_mount`, `test_each_of_many_munmap_calls_waits_for_a_paused_mount`, `test_a_mapping_sees_the_stores_before_a_munmap`, and
 `test_a_mapping_sees_a_munmap_during_a_large_writeback`, an expected failure.
+
+**Outcome.** A writable shared mapping now fails with `ENODEV`, so no writeback exists. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

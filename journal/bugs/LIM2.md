@@ -21,3 +21,5 @@ If `/proc` shows no descriptor, as for a caller in another PID namespace, the mo
 **Cost.** `syncfs` and `sync_file_range` do not report a failed writeback of a locked file.
 
 **Tests.** `test_a_close_outside_the_pid_namespace_releases_its_locks`, `test_a_close_releases_its_locks_after_an_earlier_writeback_error`, `test_a_close_releases_its_locks_after_a_failed_writeback`.
+
+**Outcome.** A writable shared mapping now fails with `ENODEV`, so no writeback exists. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

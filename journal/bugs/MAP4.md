@@ -1,4 +1,4 @@
-# MAP4: `umount` failed just after the last close (open)
+# MAP4: `umount` failed just after the last close
 
 **Found by** an independent model-run test of the fixes of the mount.
 
@@ -16,3 +16,5 @@ But that call needs `CAP_SYS_ADMIN`, so other mounts would need today's descript
 **Cost.** That wait.
 
 **Test.** `test_umount_succeeds_after_a_close_during_truncations`, an expected failure, pauses the node during a correction.
+
+**Outcome.** A flush waits for the running corrections of its file, and postpones the next poll. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

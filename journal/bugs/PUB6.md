@@ -16,3 +16,5 @@ twice. So an update waits for `--timeout`. `request_wait_answer` sends nothing w
 **Cost.** In an outage of over 5 s, a handled signal can give such a caller `EINTR`.
 
 **Test.** `test_a_reader_outside_the_pid_namespace_of_the_mount_can_be_killed`.
+
+**Outcome.** Any signal ends a call that has waited for 5 s, in every PID namespace. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).

@@ -89,6 +89,13 @@ TEST_F(KernelCacheTest, ARaiseIsRepeatedAfterAForcedReplyThatMayBeLate) {
   EXPECT_THAT(kernel_.take_event_names(), ElementsAre("raise", "force"));
 }
 
+TEST_F(KernelCacheTest, ARaiseThatAForcedReplyMayUndoRetiresAnUnreachableNode) {
+  ASSERT_EQ(set_attributes(node_id_, {.changes = {.modification_time = 5}}), 0);
+  run_task(fs_->append(file_, "new"));
+  kernel_.are_nodes_reachable = false;
+  EXPECT_NE(get_node_id(), node_id_);
+}
+
 TEST_F(KernelCacheTest, TheMountsOwnUpdatesNeedNoCorrection) {
   const HandleId handle_id = open_file(node_id_, O_RDWR);
   ASSERT_EQ(write_file(handle_id, 3, "new"), 0);
