@@ -33,6 +33,7 @@ from mounts import (
 from system_calls import (
     WRITE_FUNCTIONS,
     get_error_number,
+    run_aio_request,
     write_with_aio,
     write_with_io_uring,
     write_with_pwritev,
@@ -449,3 +450,13 @@ def test_a_new_descriptor_overwrites_the_bytes_of_another_mount(file_paths):
         with open_descriptor(left, os.O_WRONLY) as descriptor:
             os.pwrite(descriptor, b"L", size - 1)
         assert right.read_bytes() == b"R" * (size - 1) + b"L"
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["default", "O_DIRECT"])
+def test_an_asynchronous_write_from_a_bad_address_truncates_no_record(file_paths, flags):
+    """The kernel sends only the truncation that follows the failure."""
+    left, right = file_paths
+    with open_descriptor(left, os.O_WRONLY | os.O_APPEND | flags) as descriptor:
+        right.write_bytes(b"record")
+        assert run_aio_request(descriptor, True, 0, mmap.PAGESIZE, 0, 0) == -errno.EFAULT
+    assert right.read_bytes() == b"record"

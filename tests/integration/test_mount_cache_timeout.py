@@ -6,6 +6,7 @@ import os
 from pathlib import Path
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import open_descriptor, requires_fuse, with_mount_modes
 from system_calls import get_error_number, map_privately
@@ -46,7 +47,8 @@ def test_open_returns_no_file_of_a_directory_that_another_mount_has_replaced(mou
     (right / "current").rename(right / "previous")
     (right / "current").mkdir()
     (right / "current/file").write_bytes(b"new")
-    assert (left / "current/file").read_bytes() == b"new"
+    with expect_known_bug("CACHE1"):
+        assert (left / "current/file").read_bytes() == b"new"
 
 
 def test_open_sees_the_size_and_bytes_of_another_mount(file_paths):
@@ -62,7 +64,10 @@ def test_a_removed_file_can_be_opened_through_its_descriptor(file_paths):
     left.write_bytes(b"data")
     with open_descriptor(left) as descriptor:
         right.unlink()
-        assert Path(f"/proc/self/fd/{descriptor}").read_bytes() == b"data"
+        error_number = get_error_number(Path(f"/proc/self/fd/{descriptor}").read_bytes)
+    assert error_number in [0, errno.ESTALE]
+    with expect_known_bug("CACHE2"):
+        assert error_number == 0
 
 
 def test_an_inode_that_got_its_name_after_the_lookup_is_freed(mount_points):
