@@ -30,7 +30,8 @@ directory, whose locks and working directories live in the kernel's inode. So a 
 - A page fill that found a truncation first gave `ESTALE`, which is `SIGBUS` for a byte inside the file. The call that lowers the size
   then waits for the fill's page, so the fill starts two, and the other one returns.
 - Helpers also invalidate pages, from threads with an empty descriptor table. A notification that waits for a page keeps `/dev/fuse`
-  open after `SIGKILL`, and the watchdog dies with the mount's cgroup.
+  open after `SIGKILL`, and the watchdog dies with the mount's cgroup. A core dump waits for the helpers, and so hung one run in three
+  until a signal handler closed the device first.
 - The cost falls on readers of a file that another mount extends without pause. Five threads made 7,868 calls in 5 s, against 79,133 in 0.4.0,
   while the appender made 5,002 writes against 1,967.
 
@@ -55,7 +56,8 @@ That also hits plain programs, such as two mounts that rewrite one file, or a lo
 - **A wrong guess that lost data.** An `O_APPEND` request outside that range must be `RWF_NOAPPEND`, so it was written in place. A race between `lseek`
   and a raise made the range too narrow, and 207 of 39,499 plain appends were overwritten. The race is fixed, and such a request now gives `EOPNOTSUPP`.
 - After a failed asynchronous write beyond the end, `fuse_direct_IO` truncates the file to the kernel's size, which would remove another mount's appends. That request
-  equals an `ftruncate`, and Linux 7.3 sends it without `O_DIRECT` too. So the first truncation after a failed write may remove only that write's bytes.
+  equals an `ftruncate`, and Linux 7.3 sends it without `O_DIRECT` too. Guarding only the truncation after a failed request still lost data,
+  because a write from a bad address sends none. So every `ftruncate` to the kernel's size may remove only the bytes of the node's last write.
 
 ## What leases had also provided
 

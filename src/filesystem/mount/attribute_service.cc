@@ -70,28 +70,36 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   co_return kDone;
 }
 
+Task<fs::Attributes> AttributeService::truncate_to_kernel_size(NodePointer node,
+                                                               fs::AttributeChanges changes,
+                                                               fs::UpdateOptions options) {
+  const fs::Attributes found = co_await context_.file_system.get_attributes(node->get_inode_id());
+  const auto [offset, data_version] = node->kernel.last_extension;
+  const bool keeps_size = found.size == changes.size;
+  if (!keeps_size && (offset != changes.size || found.data_version != data_version)) {
+    co_return fs::make_errno(EAGAIN, "another client has changed the size of inode_number={}",
+                             found.inode.number);
+  }
+  options.expected_data_version = found.data_version;
+  const auto changed =
+      co_await context_.library.set_attributes(found.inode, changes, options).capture();
+  if (changed.ok()) co_return *changed;
+  // The truncation then counts as preceding the change that has made it fail.
+  if (keeps_size && changed.error().number == EAGAIN) co_return found;
+  co_return changed.error();
+}
+
 Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
                                         AttributeUpdate update) {
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   node->kernel.record_locked_request();
-  fs::UpdateOptions options = make_update_options(request.get_caller(), node->kernel, update);
-  const bool may_be_cleanup = std::exchange(node->kernel.has_failed_write, false) &&
-                              update.has_handle && update.changes.size &&
-                              node->kernel.may_be_size(*update.changes.size);
+  const fs::UpdateOptions options = make_update_options(request.get_caller(), node->kernel, update);
+  const bool may_be_cleanup =
+      update.has_handle && update.changes.size && node->kernel.may_be_size(*update.changes.size);
   co_await context_.requests.begin_update(request, inode);
-  if (may_be_cleanup) {
-    // The truncation may remove the bytes of the failed write, and no others.
-    const fs::Attributes found = co_await context_.file_system.get_attributes(inode);
-    const auto [offset, data_version] = node->kernel.last_extension;
-    if (found.size != update.changes.size &&
-        (offset != update.changes.size || found.data_version != data_version)) {
-      co_return fs::make_errno(ESTALE, "inode_number={} has changed since a failed write",
-                               inode.number);
-    }
-    options.expected_data_version = found.data_version;
-  }
   const std::function<Task<fs::Attributes>()> make_task = [&] {
+    if (may_be_cleanup) return truncate_to_kernel_size(node, update.changes, options);
     return context_.library.set_attributes(inode, update.changes, options);
   };
   fs::Result<fs::Attributes> current = co_await context_.retry_while_text_busy(make_task).capture();

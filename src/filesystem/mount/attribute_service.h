@@ -29,6 +29,12 @@ class AttributeService {
   Task<> get_usage(Request& request);
 
  private:
+  // After an asynchronous write beyond the end fails, even before it sends a request, the kernel
+  // truncates the file to its own size. That request equals an ftruncate. So this fails with EAGAIN
+  // if it would undo any change of the size but that of the node's last write.
+  Task<fs::Attributes> truncate_to_kernel_size(NodePointer node, fs::AttributeChanges changes,
+                                               fs::UpdateOptions options);
+
   Context& context_;
   KernelCache& cache_;
   InodeReferences& references_;

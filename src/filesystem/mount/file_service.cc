@@ -121,7 +121,6 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   const fs::InodeId inode = node->get_inode_id();
   const size_t length = data.size();
   node->kernel.record_locked_request();
-  node->kernel.has_failed_write = true;
   Handle& handle = handles_.at(handle_id);
   const fs::Result<fs::WriteMode> mode = select_write_mode(handle, offset, open_flags);
   if (!mode.ok()) co_return mode.error();

@@ -77,7 +77,6 @@ Task<> KernelCache::reply_under_lock(Request& request, NodePointer node, Observa
   if (end_offset <= current.size) co_await fetch_attributes(node, &request);
   if (reply.message && request.send_reply(*reply.message)) {
     kernel.record_locked_reply();
-    if (end_offset > 0) kernel.has_failed_write = false;
     if (reply.may_be_append && end_offset < kernel.min_size) {
       kernel.min_size = end_offset;
       kernel.request_reload();

@@ -69,9 +69,6 @@ struct KernelInode {
   // The kernel may not have the size of `attributes` yet.
   bool is_being_raised = false;
   bool has_unexpired_attributes = false;
-  // The last update under the inode lock was a write that failed. If that was an asynchronous one,
-  // the kernel now truncates the file to its own size, which may lack another mount's appends.
-  bool has_failed_write = false;
   // The offset and the resulting data version of the last write that reached the end of the file.
   std::pair<uint64_t, uint64_t> last_extension = {kNoOffset, 0};
 };

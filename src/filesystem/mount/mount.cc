@@ -5,8 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <atomic>
-#include <csignal>
+#include <cstdlib>
 
 #include "base/errors.h"
 #include "mount/fuse_kernel.h"
@@ -15,6 +14,7 @@
 #include "mount/operations.h"
 #include "mount/request_loop.h"
 #include "mount/server.h"
+#include "mount/signals.h"
 #include "mount/watchdog.h"
 
 namespace minitx::mount {
@@ -23,18 +23,6 @@ namespace {
 constexpr Duration kPeriodicTaskInterval = std::chrono::milliseconds(100);
 // An abandoned update blocks its inodes until its outcome is known, however long that takes.
 constexpr Duration kOutcomeTimeout = std::chrono::years(10);
-
-std::atomic<bool> is_stop_requested = false;
-
-// libfuse's handlers would end the session at once, while an invalidation needs further requests.
-void install_signal_handlers() {
-  for (const int number : {SIGHUP, SIGINT, SIGTERM}) {
-    if (std::signal(number, [](int) { is_stop_requested = true; }) == SIG_IGN) {
-      std::signal(number, SIG_IGN);
-    }
-  }
-  std::signal(SIGPIPE, SIG_IGN);
-}
 
 class SystemClock final : public Clock {
  public:
@@ -64,8 +52,8 @@ Status serve_until_stopped(Client& client, const SessionData& data, fuse_session
       next_periodic_time = now + kPeriodicTaskInterval;
       data.server.run_periodic_tasks();
     }
-    if (is_stop_requested) stop_serving();
-    return is_stop_requested && !data.kernel.has_jobs();
+    if (is_stop_requested()) stop_serving();
+    return context.is_stopping && !data.kernel.has_jobs();
   });
   stop_serving();
   const Clock::Time deadline = context.clock.get_time() + 2 * Server::kStopTimeout;
@@ -87,7 +75,7 @@ Status mount_and_serve(Client& client, SessionData data, const MountOptions& opt
       fuse_session_new(&arguments, &operations, sizeof(operations), &data), fuse_session_destroy);
   fuse_opt_free_args(&arguments);
   if (!session) return {StatusCode::kIoError, "cannot create a FUSE session"};
-  install_signal_handlers();
+  install_stop_handlers();
   if (fuse_session_mount(session.get(), options.mount_point.c_str()) != 0) {
     return make_error(StatusCode::kIoError, "cannot mount: mount_point={}", options.mount_point);
   }
@@ -99,6 +87,7 @@ Status mount_and_serve(Client& client, SessionData data, const MountOptions& opt
   }
   if (status.ok()) {
     const Watchdog watchdog(options.mount_point);
+    install_core_dump_handlers(fuse_session_fd(session.get()));
     spdlog::info("mounted: mount_point={}", options.mount_point);
     status = serve_until_stopped(client, data, *session);
   }
