@@ -1,0 +1,198 @@
+#include "mount/file_service.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "mount/permissions.h"
+
+namespace minitx::mount {
+namespace {
+
+bool is_read_only(const Node& node) {
+  return (node.inode->attributes.mode & (S_IWUSR | S_IWGRP | S_IWOTH)) == 0;
+}
+
+}  // namespace
+
+OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::OpenAccess access) {
+  Handle& handle =
+      handles_[++last_handle_id_] = {.node = node,
+                                     .access = access,
+                                     .is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
+                                     .is_writable = (open_flags & O_ACCMODE) != O_RDONLY};
+  ++node->handle_count;
+  if (handle.is_readable) ++node->readable_handle_count;
+  if (handle.is_writable) ++node->writable_handle_count;
+  if (node->lookup_count > 0) node->inode->watched_node_ids.insert(node->id);
+  handle.is_cached =
+      !handle.is_writable && (context_.options.uses_page_cache || is_read_only(*node));
+  if (handle.is_readable) poller_.start_polling(last_handle_id_, node);
+  // mmap sends no request, so the mount cannot log the failure itself.
+  if (!handle.is_cached && handle.is_readable && !std::exchange(has_logged_mapping_limit_, true)) {
+    spdlog::info(
+        "mmap with MAP_SHARED fails with ENODEV on this mount, because stores through a mapping "
+        "could be lost; it works for a descriptor with O_RDONLY if the file has no write "
+        "permission "
+        "bit or the mount has --page-cache");
+  }
+  return {.handle_id = last_handle_id_, .is_direct = !handle.is_cached, .keeps_pages = true};
+}
+
+void FileService::remove_handle(HandleId handle_id) {
+  const Handle handle = std::move(handles_.extract(handle_id).mapped());
+  Node& node = *handle.node;
+  poller_.stop_polling(handle_id);
+  if (handle.is_readable) --node.readable_handle_count;
+  if (handle.is_writable) --node.writable_handle_count;
+  if (--node.handle_count == 0 && !node.kernel.has_unexpired_attributes) {
+    node.inode->watched_node_ids.erase(node.id);
+  }
+  const auto close_file = [](Task<> unlock, Task<> close) -> Task<> {
+    (void)co_await unlock.capture();
+    co_return co_await close;
+  };
+  references_.start_release(
+      close_file(locks_.release_handle_locks(node.get_inode_id(), handle_id),
+                 context_.library.close_inode(node.get_inode_id(), handle.access)));
+}
+
+Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_flags) {
+  const NodePointer node = context_.nodes.get_node(node_id);
+  const fs::InodeId inode = node->get_inode_id();
+  co_await context_.requests.wait_for_abandoned_updates(inode.generation);
+  fs::OpenOptions options = {.access = get_open_access(open_flags, node->inode->attributes.mode)};
+  if (node->is_name_cached && context_.nodes.get_nodes().contains(node->name.parent_id)) {
+    options.expected_name = {context_.nodes.get_node(node->name.parent_id)->get_inode_id(),
+                             node->name.name};
+  }
+  const std::function<Task<fs::Attributes>()> make_task = [&] {
+    return context_.library.open_inode(inode, options);
+  };
+  const auto opened = co_await context_.retry_while_text_busy(make_task).capture();
+  open_retries_.release_inode(inode);
+  if (opened.error().number == ESTALE) open_retries_.expect_retry(node->name);
+  if (!opened.ok()) co_return opened.error();
+  const fs::Result<> applied =
+      co_await cache_.apply_attributes(node, request.make_observation(*opened)).capture();
+  if (!applied.ok() || node->is_retired) {
+    references_.start_close(inode, options.access);
+    if (!applied.ok()) co_return applied.error();
+    co_return fs::make_errno(ESTALE, "the kernel has old attributes of inode_number={}",
+                             inode.number);
+  }
+  const OpenReply reply = add_handle(node, open_flags, options.access);
+  if (!request.send_reply(reply)) remove_handle(reply.handle_id);
+  co_return kDone;
+}
+
+Task<> FileService::read_file(Request& request, FuseNodeId node_id, uint64_t offset, size_t length,
+                              bool fills_pages) {
+  const NodePointer node = context_.nodes.get_node(node_id);
+  if (fills_pages) {
+    // The error of a page fault is SIGBUS, which a handled signal must not cause.
+    request.ignore_interrupts();
+    Bytes data = co_await cache_.read_pages(node, offset, length);
+    request.send_reply(std::move(data));
+    co_return kDone;
+  }
+  co_await context_.requests.wait_for_abandoned_updates(node->get_inode_id().generation);
+  fs::ReadResult result = co_await context_.library.read(node->get_inode_id(), offset, length);
+  co_await cache_.apply_attributes(node, request.make_observation(result.attributes));
+  request.send_reply(std::move(result.data));
+  co_return kDone;
+}
+
+fs::Result<fs::WriteMode> FileService::select_write_mode(const Handle& handle, uint64_t offset,
+                                                         int open_flags) {
+  const bool may_be_size = handle.node->kernel.may_be_size(offset);
+  // With RWF_APPEND, the offset is the kernel's size, and another mount may have written there.
+  if ((open_flags & O_APPEND) == 0) {
+    return may_be_size ? fs::WriteMode::kNoOverwrite : fs::WriteMode::kOverwrite;
+  }
+  if (may_be_size || offset == handle.append_end_offset) return fs::WriteMode::kAppend;
+  // Only RWF_NOAPPEND gives another offset. A write there would turn any error in the bounds of the
+  // size into a loss of appended bytes.
+  return fs::make_errno(EOPNOTSUPP, "RWF_NOAPPEND is not supported: offset={}", offset);
+}
+
+Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t offset, Bytes data,
+                               int open_flags) {
+  const NodePointer node = handles_.at(handle_id).node;
+  const fs::InodeId inode = node->get_inode_id();
+  const size_t length = data.size();
+  node->kernel.record_locked_request();
+  Handle& handle = handles_.at(handle_id);
+  const fs::Result<fs::WriteMode> mode = select_write_mode(handle, offset, open_flags);
+  if (!mode.ok()) co_return mode.error();
+  const bool may_continue = *mode == fs::WriteMode::kAppend;
+  handle.append_end_offset = may_continue ? std::optional(offset + length) : std::nullopt;
+  node->kernel.write_end_offset = offset + length;
+  co_await context_.requests.begin_update(request, inode);
+  const fs::UpdateOptions options = make_content_update_options(request.get_caller());
+  const fs::WriteResult result =
+      co_await context_.library.write(inode, offset, std::move(data), *mode, options);
+  if (!result.is_refused && result.offset + length == result.attributes.size) {
+    node->kernel.last_extension = {result.offset, result.attributes.data_version};
+  }
+  // After a refusal the kernel has the current size, so a repetition of the call succeeds.
+  LockedReply reply = {StatusReply{ESTALE}};
+  if (!result.is_refused) {
+    reply = {WriteReply{length}, offset + length, *mode == fs::WriteMode::kNoOverwrite};
+  }
+  co_return co_await cache_.reply_under_lock(request, node,
+                                             request.make_observation(result.attributes), reply);
+}
+
+Task<> FileService::allocate_bytes(Request& request, FuseNodeId node_id, int mode, uint64_t offset,
+                                   uint64_t length) {
+  if (mode != 0) co_return fs::make_errno(EOPNOTSUPP, "unsupported fallocate mode={}", mode);
+  const NodePointer node = context_.nodes.get_node(node_id);
+  const fs::InodeId inode = node->get_inode_id();
+  node->kernel.record_locked_request();
+  node->kernel.write_end_offset = offset + length;
+  co_await context_.requests.begin_update(request, inode);
+  const fs::UpdateOptions options = make_content_update_options(request.get_caller());
+  const LockedReply reply = {StatusReply(), offset + length};
+  fs::Attributes attributes = node->inode->attributes;
+  for (; offset < reply.end_offset; offset += fs::kMaxTransferBytes) {
+    const uint64_t step_bytes =
+        std::min<uint64_t>(reply.end_offset - offset, fs::kMaxTransferBytes);
+    attributes = co_await context_.library.allocate_bytes(inode, offset, step_bytes, options);
+    request.restart_timeout();
+  }
+  co_return co_await cache_.reply_under_lock(request, node, request.make_observation(attributes),
+                                             reply);
+}
+
+Task<> FileService::sync_inode(Request& request, FuseNodeId node_id) {
+  const fs::InodeId inode = context_.nodes.get_node(node_id)->get_inode_id();
+  co_await context_.requests.wait_for_abandoned_updates(inode.generation);
+  // The read waits for the early acknowledgments that library clients got for this inode.
+  const auto attributes = co_await context_.file_system.get_attributes(inode).capture();
+  if (!attributes.ok() && attributes.error().number != ESTALE) co_return attributes.error();
+  if (!attributes.ok() && inode.get_type() == S_IFREG) {
+    co_return fs::make_errno(EIO, "fsync fails: {}", attributes.error().message);
+  }
+  request.send_success();
+  co_return kDone;
+}
+
+Task<> FileService::flush_file(Request& request, HandleId handle_id, uint64_t owner_id) {
+  const NodePointer node = handles_.at(handle_id).node;
+  co_await locks_.release_process_locks(node->get_inode_id(), handle_id, owner_id);
+  // A correction in the background uses the mount, and would make an umount after this close fail.
+  if (handles_.contains(handle_id) && handles_.at(handle_id).is_readable) {
+    poller_.start_polling(handle_id, node);
+  }
+  co_await cache_.finish_corrections(node);
+  request.send_success();
+  co_return kDone;
+}
+
+Task<> FileService::release_file(Request& request, HandleId handle_id) {
+  request.send_success();
+  remove_handle(handle_id);
+  co_return kDone;
+}
+
+}  // namespace minitx::mount
