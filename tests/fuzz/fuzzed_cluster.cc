@@ -159,7 +159,8 @@ void FuzzedCluster::run_server_scenario() {
                 {encode_request(GetClusterStatus{}), encode_request(AppendMarker{}),
                  encode_request(EnlargeNode{1, 2 * kNodeBytes}),
                  encode_request(ReplaceReplica{0, follower.address, {"spare:1", "/spare"}}),
-                 encode_request(AddNodes{2, {{kNodeBytes, {{"added:1", "/added"}}}}})});
+                 encode_request(AddNodes{2, {{kNodeBytes, {{"added:1", "/added"}}}}}),
+                 encode_request(ResumeNodes{{follower.address}})});
   // A manager without state adopts the replicas' copies.
   get_manager().kill();
   get_manager().disk.restore_snapshot();

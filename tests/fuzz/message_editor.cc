@@ -45,7 +45,7 @@ const MessageFormats& get_formats() {
         Follow, BeginCopy, BeginLog, Append, AppendReply, DiscardOldData, Depose, Registration,
         Report, CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport, DataLossClaim,
         GetReplicaState, ReplicaState, GetReplicaStatus, GetClusterStatus, ReplaceReplica, AddNodes,
-        EnlargeNode, AppendMarker, AddManagers, MembershipSynced, GetReplicaMembership,
+        EnlargeNode, ResumeNodes, AppendMarker, AddManagers, MembershipSynced, GetReplicaMembership,
         ReplicaMembership, SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
     result.merge(
         create_transaction_formats<Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch,

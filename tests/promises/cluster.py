@@ -139,7 +139,7 @@ class Cluster:
         self._create_proxies()
 
     def add_managers(self) -> None:
-        """Goes from one manager to three, and starts the new ones."""
+        """Goes from one manager to three. The new ones do not start."""
         self.run_command("add-managers", "--no-start")
         text = self.cluster_file.read_text()
         for index, manager in list(enumerate(tomllib.loads(text)["managers"]))[1:]:
@@ -149,7 +149,6 @@ class Cluster:
             self.managers.append(self._add_minitx_server(config, "manager", "--manager", index))
         self.cluster_file.write_text(text)
         self.options = dataclasses.replace(self.options, manager_count=len(self.managers))
-        self.start_servers()
 
     def execute_command(
         self, *arguments: object, host: Host | None = None, program: str | None = None
@@ -257,7 +256,8 @@ class Cluster:
         replicas = []
         for node_id, node in enumerate(tomllib.loads(self.cluster_file.read_text())["nodes"]):
             for index, config in enumerate(node["replicas"]):
-                server = servers.get(config["address"]) or self._add_replica(config, node_id, index)
+                server = servers.get(config["address"])
+                server = server or self.create_replica(config, node_id, index)
                 replicas.append(server)
                 if node_id >= old_node_count:
                     arguments = ("--node", node_id, "--replica", index)
@@ -350,9 +350,9 @@ class Cluster:
             self.managers.append(self._add_minitx_server(manager, "manager", "--manager", index))
         for node_id, node in enumerate(config["nodes"]):
             for index, replica in enumerate(node["replicas"]):
-                self.replicas.append(self._add_replica(replica, node_id, index))
+                self.replicas.append(self.create_replica(replica, node_id, index))
 
-    def _add_replica(self, config: dict[str, str], node_id: int, index: int) -> Server:
+    def create_replica(self, config: dict[str, str], node_id: int, index: int) -> Server:
         server = self._add_minitx_server(config, "node", "--node", node_id, "--replica", index)
         server.node_id = node_id
         return server

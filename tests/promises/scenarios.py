@@ -22,8 +22,8 @@ from promises.faults.context import (
 )
 from promises.faults.damage import is_directory_intact
 from promises.faults.membership import (
-    COMMAND_RUNNERS, CommandRunner, add_managers_in_partition, add_node, replace_two_replicas,
-    resume_without_paused_replica,
+    COMMAND_RUNNERS, CommandRunner, add_managers_in_partition, add_node, move_released_replica,
+    replace_destroyed_replica, replace_two_replicas, resume_without_paused_replica,
 )
 from promises.faults.persistent import PERSISTENT_FAULTS
 from promises.faults.power import lose_node_power
@@ -37,6 +37,7 @@ STALLED_READER_COUNT = 4
 # The readers request 2 GiB, of which the proxy may hold 1 MiB per stream.
 MAX_PROXY_RESIDENT_BYTES = 64 << 20
 KILLED_WRITER_COUNT = 12
+MOVED_REPLICA_COUNT = 3
 CHECKPOINT_LOAD_SECONDS = 3.0
 ENLARGED_NODE_MIBS = (13, 16, 21, 26, 32)
 
@@ -234,6 +235,10 @@ def run_command_episodes(
 
 def replace_replicas(run: Run) -> None:
     run_command_episodes(run, replace_two_replicas, "replicas")
+    run_command_episodes(run, replace_destroyed_replica, "replicas")
+    if run.cluster.options.replica_count == 1:
+        run.cluster.follows_membership = False
+        run_episodes(run, [Fault(move_released_replica, ("disk",))] * MOVED_REPLICA_COUNT)
     run.inject_faults()
 
 
@@ -328,6 +333,7 @@ def upgrade_stopped_cluster(run: Run) -> None:
         run.run_episode([Fault(function)])
     if not run.cluster.options.use_etcd:
         run.cluster.add_managers()
+        run.cluster.start_servers()
         run.wait_for_recovery()
     run.inject_faults_during_backups()
 

@@ -7,7 +7,8 @@ from promises.campaign import RunOptions, execute_run
 
 
 @pytest.mark.parametrize("name, replica_count, expected_fault_count", [
-    ("replace_replicas", 3, 3),
+    ("replace_replicas", 3, 6),
+    ("replace_replicas", 1, 3),
     ("grow_cluster", 3, 4),
     ("resume_nodes", 3, 3),
     ("resume_nodes", 1, 3),

@@ -5,6 +5,7 @@
 
 #include "control/administration_messages.h"
 #include "control/manager_list.h"
+#include "control/quorum.h"
 #include "protocol/message_channel.h"
 
 namespace minitx::simulator {
@@ -20,43 +21,52 @@ void Administrator::submit_request(Bytes request, Task on_done,
   if (requests_.size() == 1) send_request();
 }
 
-void Administrator::announce_managers(size_t moved_index) {
+size_t Administrator::count_replies(const std::vector<std::string>& addresses, const Hello& hello,
+                                    MessageType reply_type) {
   const ManagerList list = make_manager_list(state_.config.managers);
-  const SetManagers request{list.addresses, list.former_addresses};
   std::deque<MessageChannel> channels;
-  size_t finished_count = 0;
-  bool is_approved = state_.scenario.uses_shared_store || request.addresses.size() == 1;
+  size_t reply_count = 0;
   const auto handle_reply = [&](ByteView message) {
-    is_approved = is_approved || get_message_type(message) == ManagerAddresses::kType;
+    reply_count += get_message_type(message) == reply_type;
+    // This result closes the channel.
     return false;
   };
-  const auto send_to = [&](const std::string& address, ConnectionPurpose purpose, NodeId node_id) {
-    // Returning false closes the channel.
-    MessageChannel& channel = channels.emplace_back(handle_reply, [&] { ++finished_count; });
+  for (const std::string& address : addresses) {
+    MessageChannel& channel = channels.emplace_back(handle_reply, [] {});
     channel.connect(process_, address);
-    channel.send(
-        Hello{.cluster_id = state_.config.cluster_id, .purpose = purpose, .node_id = node_id});
-    channel.send(request);
-  };
-  for (Duration elapsed{}; !is_approved; elapsed += kRetryInterval) {
-    if (elapsed > 60s) {
-      return state_.report_violation(
-          make_violation("no_progress", "no manager approves the new list of managers"));
-    }
-    for (const std::string& address : request.addresses) {
-      if (address == request.addresses[moved_index]) continue;
-      send_to(address, ConnectionPurpose::kConsensus, 0);
-    }
-    state_.world.run_until([&] { return is_approved; }, kRetryInterval);
-    channels.clear();
-    finished_count = 0;
+    channel.send(hello);
+    channel.send(SetManagers{list.addresses, list.former_addresses, {1, state_.initial_nodes}});
   }
+  state_.world.run_until([&] { return reply_count == addresses.size(); }, kRetryInterval);
+  return reply_count;
+}
+
+void Administrator::send_manager_list(const std::vector<std::string>& addresses, Hello hello,
+                                      MessageType reply_type, size_t min_reply_count) {
+  hello.cluster_id = state_.config.cluster_id;
+  const WorldTime deadline = state_.world.get_time() + 60s;
+  while (state_.violation.ok() && count_replies(addresses, hello, reply_type) < min_reply_count) {
+    if (state_.world.get_time() < deadline) continue;
+    state_.report_violation(make_violation(
+        "no_progress", "too few servers approve the new list of managers: " + addresses.front()));
+  }
+}
+
+void Administrator::reconfigure_managers() {
+  send_manager_list(make_manager_list(state_.config.managers).addresses,
+                    {.purpose = ConnectionPurpose::kConsensus}, ManagerAddresses::kType, 1);
+}
+
+void Administrator::announce_managers() {
   for (NodeId node_id = 0; node_id < state_.config.nodes.size(); ++node_id) {
+    std::vector<std::string> addresses;
     for (const ReplicaConfig& replica : state_.config.nodes[node_id].replicas) {
-      send_to(replica.address, ConnectionPurpose::kAdministration, node_id);
+      addresses.push_back(replica.address);
     }
+    send_manager_list(addresses,
+                      {.purpose = ConnectionPurpose::kAdministration, .node_id = node_id},
+                      ReplicaStatusReply::kType, get_majority_count(addresses.size()));
   }
-  state_.world.run_until([&] { return finished_count == channels.size(); }, 5s);
 }
 
 void Administrator::send_request() {

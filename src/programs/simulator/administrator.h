@@ -23,9 +23,10 @@ class Administrator final : private ConnectionHandler {
       Bytes request, Task on_done,
       absl::AnyInvocable<bool()> may_be_refused = [] { return false; });
   bool is_idle() const { return requests_.empty(); }
-  // Runs the world until the other managers have approved the move of one, and every replica has
-  // answered the new addresses or has refused the connection.
-  void announce_managers(size_t moved_index);
+  // These run the world until the leading manager, or a majority of every node, has approved the
+  // managers of state.config.
+  void reconfigure_managers();
+  void announce_managers();
 
  private:
   struct Request {
@@ -34,6 +35,11 @@ class Administrator final : private ConnectionHandler {
     absl::AnyInvocable<bool()> may_be_refused;
   };
 
+  // Sends the list of managers once.
+  size_t count_replies(const std::vector<std::string>& addresses, const Hello& hello,
+                       MessageType reply_type);
+  void send_manager_list(const std::vector<std::string>& addresses, Hello hello,
+                         MessageType reply_type, size_t min_reply_count);
   void send_request();
   // A restarted node needs this before the replacement of its absent replica.
   void declare_destroyed(const std::string& address);

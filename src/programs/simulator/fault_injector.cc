@@ -190,6 +190,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return step_wall_clock();
     case FaultKind::kFailProxy:
       return fail_proxy(true);
+    case FaultKind::kForgetChange:
+      return revert_managers_after_change();
     case FaultKind::kLoseDisks:
       wait_until_faults_end();
       return lose_disks(state_, cluster_, clients_, target_node_id_);

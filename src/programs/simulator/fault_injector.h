@@ -3,7 +3,7 @@
 //
 // It stays within what the system promises to survive: at most one replica of a node has lost
 // synced data, a node with one replica never has, except during a FaultScript, and the
-// managers lose their state only once some node has stored the membership.
+// managers lose their state only while no membership change is unconfirmed.
 #pragma once
 
 #include <optional>
@@ -60,6 +60,7 @@ class FaultInjector {
   // Returns false while the managers may lack a confirmed membership change.
   bool has_recovered_membership();
   void revert_managers(Duration downtime);
+  void revert_managers_after_change();
   void revert_manager_disk();
   void restore_old_manager_state();
   void revert_machine_behind_partition();

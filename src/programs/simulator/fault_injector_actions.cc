@@ -76,16 +76,31 @@ void FaultInjector::move_manager() {
   const bool are_others_empty = std::ranges::none_of(
       cluster_.get_managers(),
       [&](const auto& manager) { return manager.get() != &host && manager->has_stored_state(); });
-  if (may_lack_state || (is_manager_state_old_ && are_others_empty)) return;
-  crash_hosts({&host}, draw_crash_kind());
-  ++host.port;
-  ManagerConfig& entry = state_.config.managers[index];
-  entry.former_addresses.push_back(std::exchange(entry.address, host.get_address()));
-  // The other managers adopt the list of a started manager, which would hide a missing approval.
-  host.is_held = true;
-  administrator_.announce_managers(index);
-  host.is_held = false;
-  if (host.active_fault_count == 0) host.start();
+  const bool are_managers_lost = !state_.scenario.uses_shared_store &&
+                                 !state_.scenario.backup_interval && random_.draw_chance(0.25);
+  is_manager_state_old_ |= are_managers_lost;
+  std::vector<Host*> moved_hosts;
+  for (size_t other_index = 0; other_index < state_.config.managers.size(); ++other_index) {
+    // One of several managers may outlast the loss of the others.
+    if (other_index != index && (!are_managers_lost || other_index == 0)) continue;
+    Host& moved_host = *moved_hosts.emplace_back(cluster_.get_managers()[other_index].get());
+    crash_hosts({&moved_host}, draw_crash_kind());
+    if (are_managers_lost) moved_host.get_disk().restore_snapshot();
+    ++moved_host.port;
+    ManagerConfig& entry = state_.config.managers[other_index];
+    entry.former_addresses.push_back(std::exchange(entry.address, moved_host.get_address()));
+    // The other managers adopt the list of a started manager, which would hide a missing approval.
+    moved_host.is_held = true;
+  }
+  if (!state_.scenario.uses_shared_store && state_.scenario.manager_count > 1 &&
+      !are_managers_lost && !may_lack_state && !(is_manager_state_old_ && are_others_empty)) {
+    administrator_.reconfigure_managers();
+  }
+  administrator_.announce_managers();
+  for (Host* moved_host : moved_hosts) {
+    moved_host->is_held = false;
+    if (moved_host->active_fault_count == 0) moved_host->start();
+  }
 }
 
 void FaultInjector::interrupt_shared_store() {

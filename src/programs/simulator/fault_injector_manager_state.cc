@@ -3,25 +3,9 @@
 
 #include <algorithm>
 
-#include "control/quorum.h"
-#include "replica/membership_file.h"
 #include "simulator/fault_injector.h"
 
 namespace minitx::simulator {
-namespace {
-
-// Returns the nodes that `host` would find in its directory after a power loss.
-std::vector<NodeConfig> read_durable_nodes(SimulationState& state, ReplicaHost& host) {
-  SimulatedDisk disk(state.world, "/copy");
-  disk.restore_snapshot(host.get_disk().take_snapshot());
-  disk.lose_power(0);
-  SimulatedProcess process(state.world, "copy");
-  const std::unique_ptr<Disk> mount = disk.mount(process);
-  const StatusOr<Membership> membership = read_stored_membership(*mount, state.config.cluster_id);
-  return membership.ok() ? membership->nodes : std::vector<NodeConfig>();
-}
-
-}  // namespace
 
 void FaultInjector::add_last_node() {
   const NodeId node_id = state_.scenario.node_count - 1;
@@ -41,19 +25,9 @@ void FaultInjector::add_last_node() {
   state_.world.run_until([&] { return cluster_.check_membership().ok(); }, 60s);
 }
 
-// A change that no replica has stored is lost with the managers' state, and has to be repeated.
+// An unconfirmed change may be lost with the managers' state, and has to be repeated.
 bool FaultInjector::is_membership_recoverable() {
-  if (!administrator_.is_idle()) return false;
-  if (std::ranges::any_of(replicas_, &Host::is_out_of_service)) return false;
-  const Bytes expected_nodes = encode(state_.config.nodes);
-  for (NodeId node_id = 0; node_id < state_.scenario.node_count; ++node_id) {
-    const auto& replicas = cluster_.get_replicas(node_id);
-    const size_t copy_count = std::ranges::count_if(replicas, [&](const auto& host) {
-      return encode(read_durable_nodes(state_, *host)) == expected_nodes;
-    });
-    if (copy_count >= get_majority_count(replicas.size())) return true;
-  }
-  return false;
+  return administrator_.is_idle() && std::ranges::none_of(replicas_, &Host::is_out_of_service);
 }
 
 bool FaultInjector::has_recovered_membership() {
@@ -74,6 +48,14 @@ void FaultInjector::revert_managers(Duration downtime) {
   }
   SharedStore& store = cluster_.get_shared_store();
   store.state = is_empty ? StoredState() : store.old_state;
+}
+
+void FaultInjector::revert_managers_after_change() {
+  wait_until_faults_end();
+  enlarge_node();
+  wait_until_faults_end();
+  crash_hosts({replicas_.begin(), replicas_.end()}, CrashKind::kPowerLoss);
+  revert_managers(draw_fault_duration());
 }
 
 void FaultInjector::revert_manager_disk() {

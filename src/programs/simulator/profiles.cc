@@ -192,8 +192,9 @@ void stress_manager_state(Scenario& scenario, Random& random) {
   scenario.backup_interval.reset();
   scenario.mix.early_probability = random.draw_choice({0.5, 0.9});
   scenario.fault_count = 8;
-  scenario.fault_kinds = {kOldManagerState, kOldManagerState, kOldManagerState, kRevertMachine,
-                          kEnlargeNode,     kReplaceReplica,  kLoseLogTail,     kCutManagers};
+  scenario.fault_kinds = {kOldManagerState, kOldManagerState, kOldManagerState,
+                          kRevertMachine,   kEnlargeNode,     kReplaceReplica,
+                          kLoseLogTail,     kCutManagers,     kForgetChange};
 }
 
 // The managers' own elections overlap with failovers, partitions and the loss of their disks.

@@ -36,6 +36,7 @@ inline const std::map<std::string, SafetyRule> kSafetyRulesByName = {
     {"term_ids", SafetyRule::kTermIds},
     {"failure_log_merge", SafetyRule::kFailureLogMerge},
     {"stored_membership", SafetyRule::kStoredMembership},
+    {"synced_membership", SafetyRule::kSyncedMembership},
     {"peer_consultation", SafetyRule::kPeerConsultation},
     {"stored_persisted_lsn", SafetyRule::kStoredPersistedLsn},
     {"persist_log_before_checkpoint", SafetyRule::kPersistLogBeforeCheckpoint},

@@ -49,7 +49,8 @@ enum class FaultKind : uint8_t {
   kReplaceReplica,  // By one at a new address; with several replicas, on an empty disk.
   kEnlargeNode,
   kStepWallClock,
-  kFailProxy,  // Alone, or with the other programs of its machine.
+  kFailProxy,     // Alone, or with the other programs of its machine.
+  kForgetChange,  // Power fails and the managers lose their state, just after a confirmation.
   kLoseDisks,  // Absent, destroyed, empty and reverted ones together, often with a power failure.
   kDivergeHistory,  // A replica returns with a history that a revert of the cluster has abandoned.
 };

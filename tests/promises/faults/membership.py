@@ -1,6 +1,7 @@
 """Membership changes and `resume`: concurrent, interrupted, and in a partition."""
 
 import contextlib
+import shutil
 import signal
 import subprocess
 import time
@@ -9,8 +10,9 @@ from collections.abc import Callable, Iterator
 from promises.cluster import REPLICA_HOST_COUNT
 from promises.environment import MINITX, wait_until
 from promises.faults.context import FaultContext, Steps, cut_power, get_names, start_servers
+from promises.faults.damage import stop_for_damage
 from promises.faults.partitions import get_links
-from promises.faults.waits import create_resume_command, is_node_available
+from promises.faults.waits import create_resume_command, is_node_available, wait_until_refused
 from promises.server import Server
 
 COMMAND_TIMEOUT_SECONDS = 120
@@ -160,8 +162,9 @@ def add_managers_in_partition(context: FaultContext) -> Steps:
     cluster = context.cluster
     (manager,) = cluster.managers
     links = get_links(manager.host, cluster.hosts[:REPLICA_HOST_COUNT])
+    cluster.add_managers()
     with cluster.get_network().drop_packets(links):
-        cluster.add_managers()
+        cluster.start_servers()
         # A majority with a state would elect a leader after 2 s.
         time.sleep(3)
         roles = [each["role"] for each in cluster.get_status()["managers"]]
@@ -212,3 +215,60 @@ def resume_without_paused_replica(context: FaultContext, run_commands: CommandRu
     context.coverage["resumed_nodes"] += 1
     yield f"node_id={node_id} absent={absent.name} {run_commands.__name__} exit_codes={exit_codes}"
     absent.send_signal(signal.SIGCONT)
+
+
+def replace_destroyed_replica(context: FaultContext, run_commands: CommandRunner) -> Steps:
+    """A replica stays down after its node lost power. `replace` must fail before `resume`."""
+    cluster = context.cluster
+    node_id = context.focus_node_id
+    destroyed, *survivors = context.generator.sample(cluster.get_replicas(node_id), 3)
+    cut_power(context, [destroyed, *survivors])
+    start_servers(context, survivors)
+    wait_until_refused(cluster, node_id, "absent_replica")
+    command = create_replace_command(context, destroyed, moves_host=True)
+    if run_concurrently(context, [command]) != [1]:
+        raise TimeoutError(f"`replace` acts as `resume`: server={destroyed.name}")
+    cluster.run_command(*create_resume_command([destroyed.address]))
+    exit_codes = run_commands(context, [command])
+
+    def is_replaced() -> bool:
+        status = cluster.get_node_status(node_id)
+        if not status.get("available"):
+            return False
+        if all(replica["address"] != destroyed.address for replica in status["replicas"]):
+            return True
+        if exit_codes == [0]:
+            raise TimeoutError(f"a confirmed replacement is lost: server={destroyed.name}")
+        run_concurrently(context, [command])
+        return False
+
+    wait_until(is_replaced, f"the replacement of {destroyed.name}")
+    context.coverage["replaced_replicas"] += 1
+    yield f"{destroyed.name} {run_commands.__name__} exit_codes={exit_codes}"
+
+
+def move_released_replica(context: FaultContext) -> Steps:
+    """A node's only replica loses power, and moves. Its source must not start again."""
+    cluster = context.cluster
+    (source,) = cluster.get_replicas(context.focus_node_id)
+    host = next(host for host in cluster.hosts if host != source.host)
+    address = f"{host.address}:{max(server.port for server in cluster.get_servers()) + 1}"
+    data_directory = cluster.get_data_root() / f"{source.name}-new" / "data"
+    cut_power(context, [source])
+    stop_for_damage(context, source)
+    command = [MINITX, "release", str(source.backing_directory / "data"), "--to", address]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    source.start_process()
+    source.is_exit_expected = True
+    source.wait_for_exit()
+    config = {"address": address, "data_directory": str(data_directory)}
+    destination = cluster.create_replica(config, context.focus_node_id, 0)
+    shutil.copytree(source.backing_directory / "data", destination.backing_directory / "data")
+    cluster.run_command(
+        "replace", "--node", context.focus_node_id, "--replica", 0, "--with", host.address,
+        "--data-directory", data_directory, "--no-start", host=host,
+    )
+    cluster.replicas[cluster.replicas.index(source)] = destination
+    destination.start_process()
+    context.coverage["moved_replicas"] += 1
+    yield f"{source.name} address={address}"

@@ -107,6 +107,7 @@ const std::map<std::string, std::string> kProfilesByRule = {
     {"ballot_confirmation", "manager_state"},
     {"failure_log_merge", "manager_state"},
     {"stored_membership", "manager_state"},
+    {"synced_membership", "manager_state"},
     {"peer_consultation", "old_disks"},
     {"stored_persisted_lsn", "old_disks"},
     {"persist_log_before_checkpoint", "checkpoints"},
