@@ -1,4 +1,4 @@
-# ADD1: a new replica could get the address of an added manager that had not connected yet (partly open)
+# ADD1: a new replica could get the address of an added manager that had not connected yet
 
 **Found by** a model-run repetition of the script that runs `add-nodes` with a file from before `add-managers`.
 
@@ -12,4 +12,6 @@ Storing the addresses would change the manager state, and was not tried.
 
 **Cost.** One more request per `add-managers`.
 
-**Test.** `ConsensusTest.ReplicaCannotHaveTheAddressOfAnAddedManagerThatHasNotConnected`, `ReplicaCannotHaveTheAddressOfAManagerOnEtcd`. `AddressOfAnAddedManagerStaysReservedAfterARestart` is expected to fail.
+**Test.** `LostStoreTest.AddressOfAnAddedManagerStaysReserved`.
+
+**Outcome.** Fixed after 0.4.0: the membership stores the list of managers. See [membership-without-overrides.md](../membership-without-overrides.md).

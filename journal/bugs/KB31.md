@@ -18,4 +18,6 @@ command although the managers do not hear it. One that nobody reaches looks stop
 **Cost.** One connection attempt per absent replica every 5 s.
 
 **Test.** `test_replaced_only_manager_exits_when_it_restarts`.
-`LostManagerStateTest.IsolatedOldHostOfTheManagerAndASoleReplicaDoesNotServe` is expected to fail.
+`DirectoryAddressTest.SourceOfAMoveDoesNotStartAgain` and `test_whole_host_moves_and_its_old_directories_do_not_serve` cover the isolated host.
+
+**Outcome.** The remaining case was fixed after 0.4.0. The argument overlooked that a move can write to its source: `minitx release` does. A source that is also reverted to before its release is an old disk without a witness. See [membership-without-overrides.md](../membership-without-overrides.md).

@@ -1,4 +1,4 @@
-# LATE4, ADM8: a restart with the file of an overlapping `add-managers` gave two leaders (LATE4 is partly open)
+# LATE4, ADM8: a restart with the file of an overlapping `add-managers` gave two leaders
 
 **Found by** independent model-run tests of the managers' fixes and of the operator's tools.
 
@@ -20,5 +20,7 @@ Requiring all members for the first election of a file's list was rejected witho
 
 **Cost.** An address that is changed in the file without `replace` is ignored, and that manager exits.
 
-**Test.** `ConsensusTest.FileOfAnOverlappingAdditionIsIgnored`, `FileOfALargerAdditionIsIgnored`, `ManagerFromBeforeTwoMovesJoinsTwoEmptyManagers` and `test_stopped_manager_takes_two_moves_from_the_file`.
-`SecondListTest` has an expected failure for each remaining case.
+**Test.** `ConsensusTest.FileOfAnOverlappingAdditionIsIgnored`, `FileOfALargerAdditionIsIgnored`, `ManagerFromBeforeTwoMovesJoinsTwoEmptyManagers` and `test_stopped_manager_joins_the_list_of_two_later_moves`.
+`ManagerListTest` has each of the three cases.
+
+**Outcome.** Fixed after 0.4.0. The runs differ in the replicas' disks once those store the list, and no manager takes a list from the file alone. See [membership-without-overrides.md](../membership-without-overrides.md).

@@ -1,4 +1,4 @@
-# LOCK3: an added node that never started made the restarts of other nodes wait (partly open)
+# LOCK3: an added node that never started made the restarts of other nodes wait
 
 **Found by** an independent model-run test of the fix of [WIT2](WIT2.md).
 
@@ -14,4 +14,6 @@ The wait also stays if a minority has kept running, and on etcd after any change
 
 **Cost.** 8 bytes per heartbeat.
 
-**Test.** `NextLeaderDoesNotWaitForAnAddedNodeThatNeverStarted`. `RestartedManagersDoNotWaitForAnAddedNodeThatNeverStarted` is expected to fail.
+**Test.** `NextLeaderDoesNotWaitForAnAddedNodeThatNeverStarted`. `RestartedManagersDoNotWaitForAnAddedNodeThatNeverStarted` failed in 0.4.0.
+
+**Outcome.** Fixed after 0.4.0: a node is only planned until its replicas have connected, so the first run has no added node. The range in the heartbeats is gone. `LostStoreTest.RestartDoesNotWaitForAPlannedNodeThatTheFileLists` covers etcd and an empty state. See [membership-without-overrides.md](../membership-without-overrides.md).

@@ -20,5 +20,6 @@ move of a one-node cluster's only replica, which must be stopped for it.
 **Cost.** One more write to a majority of managers per membership change. Not measured.
 
 **Test.** `ManagerWitnessTest.LateManagerStopsANodeOnAnOldDisk`,
-`ConsensusTest.LateManagerRestoresAChangeThatTheLeaderLacks`. `LostManagerStateTest.ChangeThatNoReplicaStoredSurvives` is
-expected to fail.
+`ConsensusTest.LateManagerRestoresAChangeThatTheLeaderLacks`. `MembershipSyncTest` and `LostStoreTest` cover the rest.
+
+**Outcome.** The rest of W20 was fixed after 0.4.0: a change succeeds only once a majority of each affected node has synced it, and a sole replica records its own move. See [membership-without-overrides.md](../membership-without-overrides.md).

@@ -144,6 +144,17 @@ def test_edited_file_starts_no_second_leader(cluster, hosts):
         run_minitx("down", "--manager", 0, "--kill", "--cluster", edited_file)
 
 
+def test_add_managers_records_managers_that_only_the_file_lists(cluster, hosts):
+    """Release 0.4.0 leaves this state after `add-managers --no-start`."""
+    entries = "".join(f'{{ address = "{host}:7400", data_directory = "data/manager-{host}" }},\n'
+                      for host in hosts[3:])
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace('manager-0" },\n', 'manager-0" },\n' + entries))
+    cluster.run("add-managers")
+    cluster.wait_until_healthy()
+    assert cluster.get_status()["managers"][2]["address"] == f"{hosts[4]}:7400"
+
+
 def test_interrupted_add_managers_is_repeated(cluster):
     old_text = cluster.cluster_file.read_text()
     cluster.run("add-managers", "--no-start")

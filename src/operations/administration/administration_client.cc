@@ -273,6 +273,7 @@ ReplicaSurvey AdministrationClient::survey_replicas() {
       const StatusOr<ManagerAddresses> reply = exchanges[index]->decode_reply<ManagerAddresses>();
       if (reply.ok()) survey.managers_by_replica[addresses[index]] = reply->addresses;
       const Membership& membership = exchanges[index]->get_membership();
+      survey.has_replica_without_membership |= reply.ok() && membership.version == 0;
       if (!merged_digests.insert(compute_membership_digest(membership)).second) continue;
       StatusOr<Membership> merged = merge_memberships(survey.membership, membership);
       if (merged.ok()) survey.membership = *std::move(merged);

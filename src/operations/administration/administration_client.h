@@ -52,6 +52,7 @@ struct ReplicaSurvey {
   Membership membership;
   // The managers' addresses, by the address of each replica that answered.
   std::map<std::string, std::vector<std::string>> managers_by_replica;
+  bool has_replica_without_membership = false;
 };
 
 class AdministrationClient {

@@ -16,6 +16,9 @@
 namespace minitx::cli {
 namespace {
 
+// A sync on a busy disk can outlast the timeout of one announcement.
+constexpr int kMaxAnnouncementCount = 5;
+
 bool is_listed(const std::vector<ManagerConfig>& managers, const std::string& address) {
   return std::ranges::any_of(managers, [&](const ManagerConfig& manager) {
     return manager.address == address || std::ranges::count(manager.former_addresses, address) != 0;
@@ -133,14 +136,18 @@ StatusOr<size_t> request_approval(AdministrationClient& client, const ManagerLis
                                   const ReplicaSurvey& survey) {
   const ClusterConfig& config = client.get_config();
   if (config.etcd_endpoints.empty()) MINITX_RETURN_IF_ERROR(request_consensus(client, list));
-  auto answers =
-      client.announce_managers({list.addresses, list.former_addresses, survey.membership});
-  const size_t missing_count = std::erase_if(
-      answers, [](const auto& answer) { return answer.second.role == ReplicaRole::kDown; });
-  MINITX_RETURN_IF_ERROR(check_node_majorities(
-      config, survey.membership, "too few replicas have stored the move of the manager",
-      [&](const std::string& address) { return answers.contains(address); }));
-  return missing_count;
+  SetManagers request{list.addresses, list.former_addresses};
+  if (survey.has_replica_without_membership) request.default_membership = survey.membership;
+  for (int attempt_count = 1;; ++attempt_count) {
+    auto answers = client.announce_managers(request);
+    const size_t missing_count = std::erase_if(
+        answers, [](const auto& answer) { return answer.second.role == ReplicaRole::kDown; });
+    const Status status = check_node_majorities(
+        config, survey.membership, "too few replicas have stored the move of the manager",
+        [&](const std::string& address) { return answers.contains(address); });
+    if (status.ok()) return missing_count;
+    if (attempt_count == kMaxAnnouncementCount) return status;
+  }
 }
 
 }  // namespace

@@ -136,22 +136,8 @@ StatusOr<std::vector<std::string>> choose_added_manager_hosts(const ClusterConfi
   return names;
 }
 
-// The running manager learns of the others when the first of them connects, and leads alone until
-// then. They elect nobody without it, because they have no state.
-Status add_managers(const MembershipOptions& options, MembershipEditor& editor) {
-  ClusterConfig config = editor.get_config();
-  // The file may be older than an earlier addition.
-  const ClusterReport report = editor.get_client().poll_managers();
-  const size_t manager_count =
-      std::max<size_t>(config.managers.size(), report.status.manager_count);
-  if (manager_count == 1 && !report.has_leader()) {
-    return make_error(StatusCode::kUnavailable, "the manager does not lead: {}",
-                      report.managers.front().problem);
-  }
-  if (manager_count > 1) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "the cluster already has several managers: manager_count={}", manager_count);
-  }
+Status place_added_managers(const MembershipOptions& options, MembershipEditor& editor,
+                            ClusterConfig& config) {
   std::vector<std::string> hosts = options.manager_hosts;
   AddressAllocator allocate_address = editor.create_allocator();
   // An interrupted command has stored its managers, but has not written them to the file.
@@ -173,9 +159,31 @@ Status add_managers(const MembershipOptions& options, MembershipEditor& editor) 
                       "host_count={}",
                       hosts.size());
   }
-  MINITX_RETURN_IF_ERROR(
-      place_managers(hosts, get_parent_directory(config.managers.front().data_directory),
-                     allocate_address, config));
+  return place_managers(hosts, get_parent_directory(config.managers.front().data_directory),
+                        allocate_address, config);
+}
+
+// The running manager learns of the others when the first of them connects, and leads alone until
+// then. They elect nobody without it, because they have no state.
+Status add_managers(const MembershipOptions& options, MembershipEditor& editor) {
+  ClusterConfig config = editor.get_config();
+  // The file may be older than an earlier addition.
+  const ClusterReport report = editor.get_client().poll_managers();
+  // Release 0.4.0 wrote added managers only to the file, until one of them had connected.
+  const size_t recorded_count =
+      editor.get_membership().managers.size() == 1 ? 1 : config.managers.size();
+  const size_t manager_count = std::max<size_t>(recorded_count, report.status.manager_count);
+  if (manager_count == 1 && !report.has_leader()) {
+    return make_error(StatusCode::kUnavailable, "the manager does not lead: {}",
+                      report.managers.front().problem);
+  }
+  if (manager_count > 1) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the cluster already has several managers: manager_count={}", manager_count);
+  }
+  if (config.managers.size() == 1) {
+    MINITX_RETURN_IF_ERROR(place_added_managers(options, editor, config));
+  }
   MINITX_RETURN_IF_ERROR(editor.validate_change(config));
   MINITX_RETURN_IF_ERROR(editor.get_client()
                              .apply_change(AddManagers{list_manager_addresses(config.managers)})

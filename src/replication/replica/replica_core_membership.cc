@@ -10,6 +10,9 @@ namespace minitx {
 
 void ReplicaCore::store_membership(Task on_synced) {
   if (copy_.has_foreign_files()) return;
+  // Until a leader has admitted the replica, its address may still change, as after a canceled
+  // plan.
+  if (membership_.version == 0) return on_synced();
   membership_file_.store_membership(membership_, [this, version = membership_.version,
                                                   on_synced = std::move(on_synced)]() mutable {
     if (std::exchange(synced_membership_version_, version) != version) {

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "control/legacy_membership.h"
 #include "manager/membership_changes.h"
+#include "manager/state_copy.h"
 
 namespace minitx {
 namespace {
@@ -63,6 +65,19 @@ TEST(ClusterStateTest, ForeignOrDamagedStateIsRefused) {
   EXPECT_EQ(decode_state(kClusterId, values).status().code(), StatusCode::kCorruption);
   values.erase("nodes/00000000");
   EXPECT_EQ(decode_state(kClusterId, values).status().code(), StatusCode::kCorruption);
+}
+
+TEST(DisplacedEvidenceTest, MembershipOfRelease040IsMigrated) {
+  const Membership membership = make_state(2, 0).membership;
+  const std::vector<LegacyMembership> memberships = {{membership.version, membership.nodes}};
+  const StoreEvidence expected{.known_lsns = {{1, 5}}, .memberships = {membership}};
+  for (const Bytes& value :
+       {encode(FailureEntries{}, expected.known_lsns, memberships), encode(expected)}) {
+    StateValues values = {{"displaced_evidence", value}};
+    StoreEvidence evidence;
+    ASSERT_TRUE(extract_displaced_evidence(values, evidence).ok());
+    EXPECT_EQ(encode(evidence), encode(expected));
+  }
 }
 
 template <typename Request>

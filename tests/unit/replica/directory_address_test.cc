@@ -74,6 +74,22 @@ TEST_F(DirectoryAddressTest, MovesOfASoleReplicaReachAManagerWithAnyState) {
   }
 }
 
+TEST_F(DirectoryAddressTest, DirectoryOfACanceledPlanServesAtAnotherAddress) {
+  start_cluster(1);
+  ASSERT_TRUE(execute_request(AddNodes{1, {{kNodeBytes, {{"canceled:1"}}}}}).ok());
+  ASSERT_TRUE(execute_request(AddNodes{1}).ok());
+  TestMachine& canceled = add_machine("canceled:1", 1);
+  format_directory(canceled, config_.cluster_id);
+  isolate_machine(canceled);
+  start_machine(canceled);
+  world_.run_for(1s);
+  ASSERT_TRUE(execute_request(AddNodes{1, {{kNodeBytes, {{"added:1"}}}}}).ok());
+  TestMachine& added = add_machine("added:1", 1);
+  added.disk.restore_snapshot(canceled.disk.take_snapshot());
+  start_machine(added);
+  EXPECT_TRUE(world_.run_until([&] { return added.get_status().is_serving; }, kTimeout));
+}
+
 TEST_F(DirectoryAddressTest, SecondReleaseMustNameTheFirst) {
   start_cluster(1);
   increment_counter();
