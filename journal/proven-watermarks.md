@@ -45,9 +45,19 @@ Each cell is 0.4.0, then this design. The run is deterministic, so each ran once
 | 8 | early | 33.09, 33.08 | 3,894, 4,855 | 5,344, 5,153 | 957, 1,051 |
 
 The instructions are callgrind's difference between 4,000 and 1,000 updates. They include the simulated disks and network, so only the differences mean much.
-Callgrind hides the SHA instructions, which overstates the gain over HMAC. The first row has no watermarks, and shows that gain alone. Throughput on real processes was not compared.
+Callgrind hides the SHA instructions, which overstates the gain over HMAC. The first row has no watermarks, and shows that gain alone.
 
 The bytes grow by about 14 k(k−1) for k participants: 6% at two, and 33% at eight. A watermark's LSN could be encoded relative to its vote, which would save about a third of that.
+
+On real processes, `bench kv --nodes-per-update 2 --clients 4 --depth 4` alternated on 4 nodes of 3 replicas. The load average was above 200, so these updates per second exclude only a large regression.
+One earlier durable run of this design, without a 0.4.0 run beside it, made 85 per second; the cause was not found.
+
+| Acknowledgment | 0.4.0 | This design |
+|---|---|---|
+| Durable | 2,321; 2,320; 5,065 | 3,227; 4,144; 4,103 |
+| Early | 3,930; 5,517; 4,974 | 4,958; 5,304; 5,519 |
+
+Under that load, six samples of the speculative commits and open votes ranged from 26 to 1,647. None was left 1.5 s after it ended.
 
 ## What went wrong
 
