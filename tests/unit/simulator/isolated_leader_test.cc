@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "control/control_messages.h"
+#include "control/membership_messages.h"
 #include "manager/manager.h"
 #include "protocol/message_channel.h"
 #include "simulator/shared_state_store.h"
@@ -26,17 +27,30 @@ class IsolatedLeaderTest : public testing::Test {
     for (SimulatedProcess& process : processes_) process.kill();
   }
 
-  // Manager 0 leads afterwards. Its configuration lists no other manager.
+  // Manager 0 leads afterwards, and has no replica.
   void SetUp() override {
-    for (const char* address : {"first:1", "second:1"}) {
-      config_.managers.push_back({address});
+    config_.managers = {{"first:1"}, {"second:1"}};
+    for (const std::string& address : list_manager_addresses(config_.managers)) {
       SimulatedProcess& process = processes_.emplace_back(world_, address);
       stores_.push_back(connect_shared_store(world_, process, shared_store_));
       managers_.emplace_back(config_, address, 1, process, process, *stores_.back(), options_);
       ASSERT_TRUE(managers_.back().start([](const Status&) { ADD_FAILURE(); }).ok());
+      if (managers_.size() == 1) confirm_managers();
       world_.run_for(1s);
     }
     ASSERT_TRUE(managers_[0].is_leader());
+  }
+
+  // A manager on an empty store leads only after a majority of some node has confirmed its list.
+  void confirm_managers() {
+    world_.run_for(100ms);
+    for (const size_t index : {0, 1}) {
+      connect_replica(index, 0);
+      channels_.back().send(
+          ReplicaMembership{{0, config_.nodes}, list_manager_addresses(config_.managers)});
+    }
+    wait_for_leader(0, 5s);
+    channels_.clear();
   }
 
   void connect_replica(size_t replica_index, size_t manager_index, uint64_t sender_id = 0,
