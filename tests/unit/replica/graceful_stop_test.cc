@@ -28,12 +28,23 @@ class GracefulStopTest : public TestCluster {
   void restart_with_slow_catch_up(TestMachine& machine) {
     stop_gracefully(machine);
     ASSERT_TRUE(execute(Minitransaction().add(0, 8, 1)).committed);
-    for (const size_t index : {0, 1}) {
-      world_.get_network().partition_hosts(get_replica(index).address, machine.address);
-    }
+    world_.get_network().partition_hosts(get_replica(0).address, machine.address);
     world_.schedule_task(2s, [this] { world_.get_network().heal_partitions(); });
     start_machine(machine);
     wait_until([&] { return get_node_status().replicas[2].role == ReplicaRole::kRecovering; });
+  }
+
+  // After the reset, replica 0 reconnects to `late_peer` last.
+  void schedule_reset_of_primary(const TestMachine& late_peer) {
+    world_.schedule_task(300ms, [this, &late_peer] {
+      world_.get_network().reset_connections(get_replica(0).address);
+    });
+    world_.schedule_task(301ms, [this, &late_peer] {
+      world_.get_network().block_link(get_replica(0).address, late_peer.address);
+    });
+    world_.schedule_task(400ms, [this, &late_peer] {
+      world_.get_network().unblock_link(get_replica(0).address, late_peer.address);
+    });
   }
 
   size_t manager_count_ = 1;
@@ -110,8 +121,18 @@ TEST_F(GracefulStopTest, FormerPrimaryWaitsWhileItsSuccessorReconnects) {
 
 TEST_F(GracefulStopTest, PrimaryKeepsWaitingAfterAResetOfItsOwnConnections) {
   restart_with_slow_catch_up(get_replica(2));
-  world_.schedule_task(300ms,
-                       [this] { world_.get_network().reset_connections(get_replica(0).address); });
+  schedule_reset_of_primary(/*late_peer=*/get_manager());
+  world_.schedule_task(1s, [this] { EXPECT_TRUE(get_replica(0).get_status().is_serving); });
+  EXPECT_GT(stop_gracefully(get_replica(0)), 1s);
+  expect_service_without_loss();
+}
+
+// Two replicas report no primary when the manager regains its quorum, so it elects the follower.
+TEST_F(GracefulStopTest, PrimaryKeepsWaitingAfterAResetHasDeposedIt) {
+  restart_with_slow_catch_up(get_replica(2));
+  world_.get_network().partition_hosts(get_replica(1).address, get_replica(2).address);
+  schedule_reset_of_primary(/*late_peer=*/get_replica(1));
+  world_.schedule_task(1s, [this] { EXPECT_TRUE(get_replica(1).get_status().is_serving); });
   EXPECT_GT(stop_gracefully(get_replica(0)), 1s);
   expect_service_without_loss();
 }

@@ -1,4 +1,5 @@
 // Power failures after which hosts stay absent, or return with empty or reverted disks.
+#include "control/control_messages.h"
 #include "unit/replica/test_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -222,6 +223,33 @@ TEST_F(ResumeTest, CopyIsACompleteSurvivorAfterAGracefulStop) {
   start_machines_except({&get_replica(2)});
   ASSERT_EQ(resume_without({&get_replica(1), &get_replica(2)}).message(), "");
   EXPECT_EQ(read_counter(), 1);
+}
+
+// The reports are edited to those of replicas that commit the second update between two reports,
+// and whose memory is then reverted to before the first.
+TEST_F(ResumeTest, FinalLsnOfARevertedPrimaryProvesNoCopyComplete) {
+  start_cluster(3);
+  const Lsn reverted_lsn = get_replica(0).get_status().persisted_lsn;
+  increment_counter();
+  world_.run_for(60s);
+  const Lsn reported_lsn = get_replica(2).get_status().persisted_lsn;
+  get_replica(2).kill();
+  world_.get_network().set_message_editor([&](const MessageEvent& event) -> std::vector<Bytes> {
+    std::optional<Report> report = decode_message<Report>(event.data);
+    if (!report || event.destination_host != get_manager().address) return {Bytes(event.data)};
+    report->status.persisted_lsn = report->status.synced_lsn = report->status.last_lsn =
+        report->end_lsn = report->watermark_lsn =
+            report->status.has_primary ? reported_lsn : reverted_lsn;
+    return {encode(Report::kType, *report)};
+  });
+  increment_counter();
+  replace_client();
+  stop_gracefully({&get_replica(0), &get_replica(1)});
+  world_.run_for(1s);
+  world_.get_network().set_message_editor({});
+  for (const size_t index : {0, 1}) destroy_disk(get_replica(index));
+  start_machines_except({});
+  expect_refused_resume({&get_replica(0), &get_replica(1)}, WaitKind::kLostCopies);
 }
 
 SAFETY_RULE_TEST_F(ResumeTest, RunningFollowerIsNoCompleteSurvivor, SafetyRule::kCompleteSurvivor) {

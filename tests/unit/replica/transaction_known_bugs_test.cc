@@ -81,12 +81,16 @@ TEST_F(TransactionKnownBugTest, StoppedClockGivesNoEarlyResultThatIsAlreadyLost)
   wait_until([&] { return get_replica(0).get_status().last_lsn > last_lsn; });
   client.process.freeze();
   world_.run_for(10ms);
-  // lose_power would also drop the unread reply at random.
-  get_replica(0).kill();
-  get_replica(0).disk.restore_snapshot(synced_disk);
+  // The pause stands in for a power failure, of which no sign reaches the client. lose_power would
+  // also drop the unread reply at random.
+  get_replica(0).process->pause();
   world_.run_for(1s);
   client.process.resume();
   const TransactionResult result = await_result(client);
+  get_replica(0).kill();
+  get_replica(0).disk.restore_snapshot(synced_disk);
+  start_machine(get_replica(0));
+  ASSERT_EQ(read_counter(), 0);
   EXPECT_KNOWN_BUG("KB17", EXPECT_FALSE(result.committed));
 }
 
