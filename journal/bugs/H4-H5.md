@@ -26,3 +26,5 @@ Requests that were slow because of their item count are fixed in KB27-PR3-PR4.md
 The first burst on a slow disk is not such a case; see [DEFER3](DEFER1-DEFER3.md).
 
 **Tests.** `EarlyResultAgeTest`, `LargeUpdateTest`.
+
+**Outcome.** A failing link is [not the same case](../impossibility-arguments.md) as a stall: alone it undoes no early result.

@@ -24,4 +24,4 @@ because it contains the end of the old log, which is known only once the primary
 `ElectionLivenessTest.StoppingManagerFinishesAFailbackWhoseBallotIsBeingStored`. For that interval:
 `FailbackCrashTest.NodeServesIfTheManagerCrashesAtAFailback`.
 
-**Outcome.** A failback now starts only while the managers could lose another member, so one failure in that interval stops no node. On etcd the managers do not see each other, so the primary reports how many answer its probes. The cost is that a cluster with one manager never moves a primary back, and that the tests which waited for a failback needed three managers. If a majority of the managers fails within the interval, the node still waits for them, as in any election.
+**Outcome.** A failback now starts only while the managers could lose another member, so one failure in that interval stops no node. On etcd the managers do not see each other, so the primary reports how many answer its probes. The cost is that a cluster with one manager never moves a primary back, and that the tests which waited for a failback needed three managers. If a majority of the managers fails within the interval, the node still waits for them, as in any election (`NodeServesIfMostManagersCrashAtAFailback`, an expected failure).

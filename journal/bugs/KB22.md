@@ -15,3 +15,5 @@ to those of a cluster that never had the node, whose backup must succeed.
 
 **Test.** `test_status_reports_a_node_that_a_reverted_manager_lacks`. `LostManagerStateTest.BackupWaitsForAStoppedAddedNode` is
 expected to fail.
+
+**Outcome.** A connected client that has used the added node now [prevents the backup](../impossibility-arguments.md) too.

@@ -31,3 +31,5 @@ The check also misses a primary that regains the length and crashes before it re
 **Test.** `OldDiskTest.ProofOfAClientStopsTheNodeUntilRecoveryIsForced`, `ClaimWithoutAValidProofStopsNothing`,
 `RecoveryKnownBugsTest.RunningPrimaryBelowItsReportedPersistedLsnIsFenced`, `RevertWithinTwoReportIntervalsIsDetected` and `PrimaryThatHasRegainedItsLogLengthIsFenced`. The simulator cannot revert a process, so the last three
 raise the LSNs in a report instead. `OldDiskWithoutAWitnessServesNoOldBytes` and `RevertBeforeACrashIsDetected` are expected failures.
+
+**Outcome.** An [attempt to refute these arguments](../impossibility-arguments.md) found that a restart of the manager leaves enough evidence, and that the revert of only the primary diverged its copy. It lists what is fixed and what remains.

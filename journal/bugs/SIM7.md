@@ -6,6 +6,8 @@
 
 **Cause.** A stalled read makes the primary hand over to any healthy voter. With one follower lacking a copy, the election needs the primary, whose log is the longest.
 
-**Fix.** While a read is stalled, only voters count toward the majority that a hand-over needs. A follower cannot catch up from that disk, so the election could only promote the same replica.
+**Fix.** While a read is stalled, a hand-over needs a follower with the whole log, or a majority of other voters. No follower can catch up from that disk, so any other election would promote the same replica.
 
-**Test.** `StalledPrimaryWithoutASuccessorCausesNoLoopOfElections`.
+**Failed attempt.** The first fix required a majority of followers that acknowledge records. One stalled disk then stopped a node permanently whenever a follower needed a copy, although 0.4.0 recovers from that. Seed 70928 showed it for a voter, which acknowledges nothing during a copy. The same held for a restarted follower beside a current one.
+
+**Test.** `StalledPrimaryWithoutASuccessorCausesNoLoopOfElections`, `StalledCopyTest`.

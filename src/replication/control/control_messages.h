@@ -75,9 +75,10 @@ struct CurrentBallot {
   // The highest Report::heartbeat_lsn that the receiver has sent as a serving primary. The receiver
   // compares it, because the manager cannot tell a delayed report from that of a reverted process.
   Lsn heartbeat_lsn = 0;
-  // The persisted LSN in the receiver's previous report as a serving primary.
-  Lsn reported_lsn = 0;
-  MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, heartbeat_lsn, reported_lsn)
+  // The persisted LSNs above heartbeat_lsn that the receiver has reported as a serving primary, and
+  // the watermark that it has reported to an earlier leader.
+  std::vector<Lsn> reported_lsns;
+  MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, heartbeat_lsn, reported_lsns)
 };
 
 // Makes the receiver the primary of `ballot`, if its log still ends at `last_lsn`.

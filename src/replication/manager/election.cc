@@ -57,7 +57,9 @@ CopyState classify_copy(const RecoveryEvidence& evidence, const ReplicaEvidence&
   if (status.role == ReplicaRole::kDown) return CopyState::kAbsent;
   if (is_history_in_doubt(*replica.report, reports)) return CopyState::kDiverged;
   if (!status.is_intact) return CopyState::kEmpty;
-  if (is_voter(status)) return CopyState::kIntact;
+  // A voter keeps its old copy during an import. Otherwise only a revert of its memory takes it
+  // below its watermark.
+  if (is_voter(status) && status.last_lsn == 0) return CopyState::kIntact;
   // A formatted directory of a node that has served may replace a lost disk.
   if (status.is_blank && evidence.entry_ballot != 0) return CopyState::kEmpty;
   // A replica reports the log of its old copy again once an election has ended its import.

@@ -106,6 +106,13 @@ Status Leader::handle_request(ChannelId id, const ResumeNodes& request) {
 Status Leader::handle_request(ChannelId id, const AppendMarker&) {
   // No node may have reached the marker's epoch before.
   MINITX_RETURN_IF_ERROR(replicas_.check_confirmation());
+  if (const std::optional<NodeId> node_id = replicas_.get_old_disk_detector().find_missing_node()) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "a client has used a node that the manager does not know; start its replicas, "
+        "or restart that client and the leading manager if they are destroyed: node_id={}",
+        *node_id);
+  }
   keeper_.modify_state().failure_log.append_entry({.node_id = kMarkerNodeId});
   reply_when_stored(id);
   return {};

@@ -52,6 +52,11 @@ NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Sc
   witnesses.add_node(node_id, is_inherited);
   if (!is_inherited_) witnesses.confirm_state(node_id);
   detector.add_node(node_id);
+  // The stored LSNs stand in for the reports that earlier leaders have received.
+  primary_persisted_lsn_ = detector.get_persisted_lsn(node_id);
+  for (size_t index = 0; index < histories_.size(); ++index) {
+    histories_[index].reported_lsns = {detector.get_watermark(node_id, index)};
+  }
 }
 
 const NodeConfig& NodeSupervisor::get_config() const {
@@ -179,7 +184,7 @@ void NodeSupervisor::send_ballot(size_t index) {
   replicas_[index].channel->send(
       CurrentBallot{announced_ballot_, ballot_confirmation_ == Confirmation::kStored,
                     diverges_from_majority(*reports[index], reports),
-                    histories_[index].heartbeat_lsn, histories_[index].reported_lsn});
+                    histories_[index].heartbeat_lsn, histories_[index].reported_lsns});
 }
 
 void NodeSupervisor::handle_stored_ballot() {

@@ -76,9 +76,9 @@ class NodeSupervisor {
   };
   // What the supervisor remembers of a replica beyond its connection.
   struct ReplicaHistory {
-    Lsn heartbeat_lsn = 0;       // See CurrentBallot.
-    Lsn reported_lsn = 0;        // See CurrentBallot.
-    uint32_t failure_count = 0;  // See ReplicaEvidence.
+    Lsn heartbeat_lsn = 0;           // See CurrentBallot.
+    std::vector<Lsn> reported_lsns;  // See CurrentBallot.
+    uint32_t failure_count = 0;      // See ReplicaEvidence.
   };
 
   // This manager has issued `ballot`, and has given it to no replica yet.
@@ -155,7 +155,7 @@ class NodeSupervisor {
   // The primary of this ballot has reported its persisted LSN to this leader after it stopped
   // serving.
   Ballot finished_ballot_ = 0;
-  // The highest persisted_lsn reported by a serving primary.
+  // The highest persisted_lsn that a serving primary has reported, or an earlier leader has stored.
   Lsn primary_persisted_lsn_ = 0;
 
   Election election_;

@@ -10,6 +10,8 @@ namespace {
 
 // A follower that has not synced a record this long after a majority is not current.
 constexpr Duration kMaxFollowerLag = 1s;
+// Bounds CurrentBallot::reported_lsns for a primary that receives no answers.
+constexpr size_t kMaxReportedLsnCount = 16;
 
 const Report kAbsentReport;
 
@@ -55,9 +57,10 @@ void NodeSupervisor::detect_reverted_memory(size_t index) {
   primary_persisted_lsn_ = std::max(primary_persisted_lsn_, report.status.persisted_lsn);
   ReplicaHistory& history = histories_[index];
   history.heartbeat_lsn = std::max(history.heartbeat_lsn, report.heartbeat_lsn);
-  if (get_lsn_ballot(report.status.persisted_lsn) == report.status.ballot) {
-    history.reported_lsn = report.status.persisted_lsn;
-  }
+  // An answer can be lost, so each LSN is repeated until heartbeat_lsn covers it.
+  std::vector<Lsn>& lsns = history.reported_lsns;
+  if (lsns.size() < kMaxReportedLsnCount) lsns.push_back(report.status.persisted_lsn);
+  std::erase_if(lsns, [&](Lsn lsn) { return lsn <= history.heartbeat_lsn; });
   if (report.is_memory_reverted) detector_.record_reverted_ballot(node_id_, report.status.ballot);
 }
 
@@ -75,9 +78,10 @@ void NodeSupervisor::detect_lag(ReplicaStatus& status) {
 void NodeSupervisor::record_testimony(size_t index, const RecoveryEvidence& evidence) {
   const ReplicaStatus& status = replicas_[index].report.status;
   Testimony testimony = Testimony::kEmptyCopy;
-  if (is_voter(status)) {
+  const CopyState copy = classify_copies(evidence)[index];
+  if (is_voter(status) && copy != CopyState::kReverted) {
     testimony = Testimony::kVoter;
-  } else if (status.last_lsn != 0 && classify_copies(evidence)[index] == CopyState::kIntact) {
+  } else if (status.last_lsn != 0 && copy == CopyState::kIntact) {
     testimony = Testimony::kIntactCopy;
   }
   witnesses_.record_testimony(node_id_, index, testimony);
@@ -158,6 +162,12 @@ NodeStatus NodeSupervisor::get_status() const {
   node.needs_operator = !is_transient(node.wait_kind) && !may_witness_restart;
   const AddressSet addresses = find_resume_addresses(evidence);
   node.resume_addresses.assign(addresses.begin(), addresses.end());
+  const auto witness = std::ranges::find_if(
+      addresses, [this](const std::string& address) { return !find_replica(address); });
+  if (witness != addresses.end() && node.wait_kind != WaitKind::kAbsentWitness) {
+    node.wait_reason +=
+        "; the restart also waits for " + *witness + ", which may know of later updates";
+  }
   return node;
 }
 

@@ -141,11 +141,12 @@ bool OldDiskDetector::has_unknown_term(const DataLossClaim& claim) const {
 }
 
 bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {
-  if (claim.node_id >= nodes_.size()) return false;
-  if (prover_ &&
-      claim.persistence_proof ==
-          prover_->compute_proof(claim.node_id, claim.persisted_lsn, claim.term_id) &&
-      !has_confirmed_loss(claim.node_id)) {
+  const bool is_proven =
+      prover_ && claim.persistence_proof ==
+                     prover_->compute_proof(claim.node_id, claim.persisted_lsn, claim.term_id);
+  if (is_proven) proven_node_count_ = std::max(proven_node_count_, size_t{claim.node_id} + 1);
+  if (claim.node_id >= nodes_.size()) return is_proven;
+  if (is_proven && !has_confirmed_loss(claim.node_id)) {
     if (is_data_loss(get_failure_log(), claim.node_id, claim.persisted_lsn)) {
       raise_persisted_lsn(claim.node_id, claim.persisted_lsn);
       // The node's supervisor acts on the reports that this requests.
@@ -168,6 +169,11 @@ bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {
 Lsn OldDiskDetector::get_claimed_lsn(NodeId node_id) const {
   const Lsn lsn = nodes_[node_id].claimed_lsn;
   return is_data_loss(get_failure_log(), node_id, lsn) ? lsn : 0;
+}
+
+std::optional<NodeId> OldDiskDetector::find_missing_node() const {
+  if (proven_node_count_ <= nodes_.size()) return std::nullopt;
+  return proven_node_count_ - 1;
 }
 
 }  // namespace minitx

@@ -59,10 +59,14 @@ class OldDiskDetector {
   // Describes the proof that the node has served without a durable update.
   std::optional<std::string> describe_data_loss(NodeId node_id) const;
 
-  // Polls the replicas, once per node and ballot. Returns false if the node id is invalid.
+  // Polls the replicas, once per node and ballot. Returns false if the node id is unknown and the
+  // proof is invalid.
   bool verify_claim(const DataLossClaim& claim);
   // Returns the LSN of a client's claim that no server has confirmed, or 0.
   Lsn get_claimed_lsn(NodeId node_id) const;
+  // Returns the highest node id that the membership lacks, and of which a client has proven a
+  // persisted record.
+  std::optional<NodeId> find_missing_node() const;
 
  private:
   struct NodeEvidence {
@@ -85,6 +89,8 @@ class OldDiskDetector {
   WitnessRegistry& witnesses_;
   std::vector<NodeEvidence> nodes_;
   std::optional<PersistenceProver> prover_;
+  // A lower bound of the number of nodes, from the clients' proofs.
+  size_t proven_node_count_ = 0;
   // Pending while some evidence is not stored.
   Timer store_timer_;
 };

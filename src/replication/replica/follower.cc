@@ -111,7 +111,7 @@ bool Follower::handle_message(const Lead& lead) {
       return false;
     }
     session_.phase = Phase::kPrepared;
-    channel_.send(Follow{.incarnation = incarnation_, .needs_copy = true});
+    channel_.send(Follow{.incarnation = incarnation_, .needs_copy = true, .is_voter = is_voter_});
     return true;
   }
   // A formatted directory of a node that has data may replace a lost disk.
@@ -123,6 +123,15 @@ bool Follower::handle_message(const Lead& lead) {
     return true;
   }
   const Log& log = copy_.get_log();
+  // Only a revert of its memory makes a primary forget its own records. It may have used their LSNs
+  // again, so equal LSNs do not prove equal logs.
+  if (std::ranges::any_of(primary_ends, [&](Lsn lsn) {
+        return get_lsn_ballot(lsn) == own_ballot_ && lsn > log.get_last_lsn();
+      })) {
+    is_voter_ = false;
+    copy_.erase();
+    return true;
+  }
   const Lsn common_lsn = find_common_lsn(log.get_ballot_ends(), primary_ends);
   if (common_lsn < log.get_last_lsn()) {
     copy_.truncate_log(common_lsn);
@@ -133,13 +142,14 @@ bool Follower::handle_message(const Lead& lead) {
 }
 
 void Follower::handle_copy_change() {
+  own_ballot_ = 0;
   if (!copy_.is_loaded()) is_voter_ = false;
   if (session_.phase != Phase::kPreparing && session_.phase != Phase::kImporting) return;
   session_.phase = Phase::kPrepared;
   session_.written_piece_count = session_.copied_bytes = session_.copy_total_bytes = 0;
   if (!copy_.is_loaded()) return disconnect();
   channel_.send(Follow{copy_.get_log().get_last_lsn(), incarnation_, /*needs_copy=*/false,
-                       copy_.is_log_full()});
+                       copy_.is_log_full(), is_voter_});
 }
 
 // A voter stays one: it keeps its data until the copy has all that it held.

@@ -117,12 +117,15 @@ bool FollowerLink::handle_message(const Depose& depose) {
 
 bool FollowerLink::handle_message(const Follow& follow) {
   const Log& log = context_.copy.get_log();
-  if (session_.phase > Phase::kAwaitingFollow || follow.last_lsn > log.get_sealed_lsn()) {
+  if (session_.phase > Phase::kAwaitingFollow) return false;
+  if (follow.last_lsn > log.get_sealed_lsn()) {
+    context_.observer.handle_longer_log(follow.last_lsn);
     return false;
   }
   retry_count_ = 0;
   session_.incarnation = follow.incarnation;
   session_.is_log_full = follow.is_log_full;
+  session_.has_connected_as_voter = follow.is_voter;
   // Follow is the only answer to the last piece of a copy.
   session_.window = {};
   session_.sent_piece_count = 0;

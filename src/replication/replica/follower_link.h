@@ -33,8 +33,10 @@ class FollowerLink {
     // Returns whether a majority of healthy voters, without `follower`, has synced `lsn`.
     virtual bool has_majority_without(const FollowerLink& follower, Lsn lsn) const = 0;
     virtual void handle_follower_progress() = 0;
-    // Must not destroy the link.
+    // The next two methods must not destroy the link.
     virtual void handle_higher_ballot(Ballot ballot) = 0;
+    // The follower's log ends at `last_lsn`, which the primary has not sealed.
+    virtual void handle_longer_log(Lsn last_lsn) = 0;
   };
 
   // What the links of one primary share.
@@ -62,6 +64,8 @@ class FollowerLink {
   bool is_responsive() const { return session_.silent_heartbeat_count < 2; }
   bool is_connected() const { return session_.received_count > 0 && is_responsive(); }
   bool is_copying() const { return session_.follows_copy && session_.phase != Phase::kStreaming; }
+  bool counts_in_election() const { return progress_.is_voter || session_.has_connected_as_voter; }
+  bool has_sent_whole_log() const { return session_.phase == Phase::kStreaming; }
   bool is_sending_log() const { return session_.phase >= Phase::kReading; }
   // Returns whether the follower has waited for the primary's disk for disk_stall_timeout.
   bool is_read_stalled() const;
@@ -92,6 +96,7 @@ class FollowerLink {
     uint64_t received_count = 0;
     uint32_t silent_heartbeat_count = 0;
     uint64_t incarnation = 0;
+    bool has_connected_as_voter = false;
     uint32_t skipped_heartbeat_count = 0;  // Since the last Append.
     // Of the last Append.
     Lsn sent_persisted_lsn = 0;

@@ -122,6 +122,13 @@ Lsn Primary::update_own_synced_lsn() {
   return log.get_confirmed_lsn();
 }
 
+// Early acknowledgments must stop at the first slow sync, and not when the average follows.
+void Primary::raise_sync_latency(Duration latency) {
+  if (latency > std::max(kMaxEarlySyncLatency, get_sync_latency())) {
+    sync_latency_ = SmoothedDuration(latency);
+  }
+}
+
 void Primary::update_positions() {
   confirmed_read_round_ =
       std::max(confirmed_read_round_,
@@ -136,12 +143,8 @@ void Primary::update_positions() {
     unpersisted_bytes_.release_bytes(synced_lsn);
     while (!commit_groups_.empty() && commit_groups_.front().last_lsn <= synced_lsn) {
       const Duration latency = scheduler_.get_time() - commit_groups_.front().start_time;
-      // Early acknowledgments must stop at the first slow sync, and not when the average follows.
-      if (latency > kMaxEarlySyncLatency && latency > get_sync_latency()) {
-        sync_latency_ = SmoothedDuration(latency);
-      } else {
-        sync_latency_.add_sample(latency);
-      }
+      sync_latency_.add_sample(latency);
+      raise_sync_latency(latency);
       commit_groups_.pop_front();
       if (lazy_flush_timer_.is_pending()) schedule_lazy_flush();
     }
@@ -219,8 +222,40 @@ Lsn Primary::get_retained_lsn() const {
   return lsn;
 }
 
+// The past syncs of a majority do not show a slow disk that the next record needs, because a
+// follower with a fast one has become unreachable since.
+void Primary::predict_sync_latency() {
+  const auto get_latency = [this](bool is_healthy, Duration latest_latency) {
+    return is_healthy ? latest_latency : options_.disk_stall_timeout;
+  };
+  absl::InlinedVector<Duration, kMaxReplicaCount> latencies{
+      get_latency(copy_.is_disk_healthy(), copy_.get_latest_sync_latency())};
+  for (const auto& link : links_) {
+    const FollowerProgress& progress = link->get_progress();
+    if (!progress.is_voter || !link->is_responsive()) continue;
+    latencies.push_back(get_latency(progress.is_disk_healthy, progress.latest_sync_latency));
+  }
+  const size_t majority_count = get_majority_count(links_.size() + 1);
+  if (latencies.size() < majority_count || latencies.size() > links_.size()) return;
+  std::ranges::sort(latencies);
+  raise_sync_latency(latencies[majority_count - 1]);
+}
+
+// Returns whether a follower could win without a further read of this replica's disk. Unless the
+// other voters are a majority, the election includes this replica, and needs its whole log.
+bool Primary::can_follower_win_election() const {
+  size_t voter_count = 0;
+  for (const auto& link : links_) {
+    if (!link->is_responsive() || !link->get_progress().is_disk_healthy) continue;
+    if (link->has_sent_whole_log()) return true;
+    voter_count += link->counts_in_election();
+  }
+  return is_majority(voter_count, links_.size() + 1);
+}
+
 void Primary::send_heartbeats() {
   heartbeat_timer_.start_after(options_.heartbeat_interval, [this] { send_heartbeats(); });
+  predict_sync_latency();
   copy_.get_log().set_retained_lsn(get_retained_lsn(), options_.min_retained_log_bytes);
   const bool is_read_stalled = std::ranges::any_of(links_, &FollowerLink::is_read_stalled);
   size_t healthy_count = 0;
@@ -228,15 +263,14 @@ void Primary::send_heartbeats() {
   for (const auto& link : links_) {
     const FollowerProgress& progress = link->get_progress();
     const bool is_healthy = link->is_responsive() && progress.is_disk_healthy;
-    // While a read is stalled, no follower can become a voter, and without a majority of voters the
-    // election could only promote this replica again.
-    healthy_count += is_healthy && (progress.is_voter || !is_read_stalled);
+    healthy_count += is_healthy;
     const bool has_better_disk =
         is_read_stalled ||
         copy_.is_disk_worse_than(progress.synced_lsn, progress.latest_sync_latency);
     has_successor = has_successor || (is_healthy && progress.is_voter && has_better_disk);
   }
-  has_successor = has_successor && is_majority(healthy_count, links_.size() + 1);
+  has_successor = has_successor && is_majority(healthy_count, links_.size() + 1) &&
+                  (!is_read_stalled || can_follower_win_election());
   stalled_heartbeat_count_ = has_successor ? stalled_heartbeat_count_ + 1 : 0;
   if (std::ranges::any_of(links_, &FollowerLink::is_copying) && !copy_.has_lost_chunk() &&
       copy_.get_storage().get_write_status().code() != StatusCode::kResourceExhausted &&
@@ -290,6 +324,13 @@ void Primary::check_hand_over() {
 void Primary::handle_higher_ballot(Ballot ballot) {
   if (ballot <= ballot_ || ballot > kMaxBallot) return;
   term_end_timer_.defer([this, ballot] { observer_.handle_term_end(ballot); });
+}
+
+// A primary that went on would give other records the LSNs of the forgotten ones.
+void Primary::handle_longer_log(Lsn last_lsn) {
+  if (get_lsn_ballot(last_lsn) != ballot_ || last_lsn <= last_lsn_) return;
+  is_memory_reverted_ = true;
+  term_end_timer_.defer([this] { observer_.handle_term_end(ballot_); });
 }
 
 }  // namespace minitx

@@ -282,7 +282,7 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
   spdlog::info("the replica is promoted: node_id={} ballot={} last_lsn={:#x}", node_id_, ballot_,
                promotion.last_lsn);
   ++promotion_count_;
-  follower_.set_voter(true);
+  follower_.record_promotion(ballot_);
   has_reported_end_lsn_ = false;
   primary_ = std::make_unique<Primary>(create_hello(ConnectionPurpose::kReplication), address_,
                                        options_, scheduler_, replication_network_, copy_,
@@ -348,6 +348,7 @@ void ReplicaCore::start_hand_over(std::string_view reason) {
 }
 
 void ReplicaCore::handle_term_end(Ballot ballot) {
+  if (primary_->is_memory_reverted()) follower_.set_voter(false);
   raise_ballot(ballot);
   step_down();
 }

@@ -53,7 +53,7 @@ void ReplicaCore::send_report(MessageChannel& channel) {
 }
 
 void ReplicaCore::record_and_send_report(MessageChannel& channel, const Report& report) {
-  reported_lsns_.insert(report.status.persisted_lsn);
+  reported_lsns_.insert({report.status.persisted_lsn, report.watermark_lsn});
   channel.send(report);
 }
 
@@ -80,8 +80,9 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
   const auto is_after_heartbeat = [this](Lsn lsn) {
     return get_lsn_ballot(lsn) == ballot_ && heartbeat_lsn_ < lsn;
   };
-  const bool has_unknown_report =
-      is_after_heartbeat(current.reported_lsn) && !reported_lsns_.contains(current.reported_lsn);
+  const bool has_unknown_report = std::ranges::any_of(current.reported_lsns, [&](Lsn lsn) {
+    return is_after_heartbeat(lsn) && !reported_lsns_.contains(lsn);
+  });
   if (primary_ && (is_after_heartbeat(current.heartbeat_lsn) || has_unknown_report) &&
       std::exchange(reverted_ballot_, ballot_) != ballot_) {
     manager_.schedule_report();

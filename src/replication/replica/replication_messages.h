@@ -42,7 +42,9 @@ struct Follow {
   // The follower's data is damaged, so it needs the checkpoint whatever `last_lsn` is.
   bool needs_copy = false;
   bool is_log_full = false;  // See LocalCopy.
-  MINITX_FIELDS(last_lsn, incarnation, needs_copy, is_log_full)
+  // The follower counts in elections, also while it receives a copy and so acknowledges no record.
+  bool is_voter = false;
+  MINITX_FIELDS(last_lsn, incarnation, needs_copy, is_log_full, is_voter)
 };
 
 struct BeginCopy {

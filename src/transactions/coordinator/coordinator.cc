@@ -86,6 +86,10 @@ Status Coordinator::merge_membership(Membership&& membership) {
     return make_error(StatusCode::kInvalidArgument,
                       "the membership has a node without replicas: version={}", membership.version);
   }
+  for (NodeId node_id = membership.nodes.size(); node_id < get_nodes().size(); ++node_id) {
+    if (durability_.get_failure_log().find_latest_entry(node_id))
+      reverted_node_ids_.insert(node_id);
+  }
   if (membership.version >= links_.get_membership().version &&
       membership.nodes.size() >= get_nodes().size()) {
     links_.set_membership(std::move(membership));

@@ -104,7 +104,8 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   SessionId last_session_id_ = 0;
   // The nodes that are due a RollbackReport.
   absl::btree_set<NodeId> unreported_node_ids_;
-  // Nodes with a data loss or a decreased ballot. The manager gets their persistence proofs.
+  // Nodes with a data loss or a decreased ballot, and those that a server's membership lacks. The
+  // manager gets their persistence proofs.
   absl::btree_set<NodeId> reverted_node_ids_;
 
   absl::flat_hash_map<TransactionId, std::unique_ptr<Transaction>> transactions_;

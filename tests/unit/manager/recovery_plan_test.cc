@@ -184,6 +184,12 @@ TEST(RecoveryPlanTest, RestartNeedsHalfOfTheCopiesAtTheirWatermarks) {
               {"-eorr", "absent_replica"}});
 }
 
+// The absent replica and the reverted one may have persisted a later record.
+TEST(RecoveryPlanTest, VoterBelowItsWatermarkCountsAsReverted) {
+  const Edit revert_memory = set_last_lsn(0, kPersistedLsn - 1);
+  check_rows({{"vv-", "absent_replica", {revert_memory}}, {"vvv", "promote 1", {revert_memory}}});
+}
+
 TEST(RecoveryPlanTest, ProofOfACompleteLogOutweighsTheWatermarks) {
   const Edit finish_ballot = set_flag(&RecoveryEvidence::is_persisted_lsn_final);
   check_rows(

@@ -1,5 +1,6 @@
 // A node keeps committing while a connected majority of its replicas can serve.
 #include "replica/replication_messages.h"
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -66,12 +67,52 @@ TEST_F(ElectionLivenessTest, OnlyALongStallOfThePrimaryRestartsACopy) {
   EXPECT_EQ(get_replica(1).get_status().role, ReplicaRole::kPrimary);
 }
 
+class StalledCopyTest : public ElectionLivenessTest {
+ protected:
+  // Replica 2 stays a voter, but needs a copy.
+  StalledCopyTest() {
+    start_cluster(3);
+    partition_machines(get_replica(0), get_replica(2));
+    world_.run_for(5s);
+    write_bulk_data();
+    world_.run_for(5s);
+  }
+
+  void expect_commit_after_stall() {
+    get_replica(0).disk.set_stalled(true);
+    world_.get_network().heal_partitions();
+    EXPECT_TRUE(commits_after_timeout());
+  }
+};
+
+TEST_F(StalledCopyTest, PrimaryHandsOverToAFollowerWithTheWholeLog) {
+  get_replica(2).kill();
+  start_machine(get_replica(2));
+  expect_commit_after_stall();
+}
+
+TEST_F(StalledCopyTest, PrimaryHandsOverToAMajorityOfLaggingVoters) {
+  get_replica(1).process->pause();
+  world_.get_network().reset_connections(get_replica(1).address);
+  coordinator_->execute(session_id_, Minitransaction().write(0, 8, Bytes(60 << 10, 'x')), {},
+                        [](const auto&) {});
+  world_.run_for(100ms);
+  get_replica(0).disk.set_stalled(true);
+  // Two replicas without a primary would start an election by themselves.
+  world_.get_network().heal_partitions();
+  world_.run_for(1s);
+  get_replica(1).process->resume();
+  expect_commit_after_stall();
+}
+
 TEST_F(ElectionLivenessTest, PrimaryServesWhileTheBallotOfAFailbackIsNotStored) {
   start_cluster(3, 1, /*manager_count=*/3);
   restart_first_replica();
   stall_manager_disks(3 * kTimeout);
   EXPECT_TRUE(commits_after_timeout());
-  get_manager().kill();
+  for (TestMachine& machine : machines_) {
+    if (!machine.node_id) machine.kill();
+  }
   EXPECT_TRUE(commits_after_timeout());
 }
 
@@ -190,6 +231,18 @@ TEST_P(FailbackCrashTest, NodeServesIfTheManagerCrashesAtAFailback) {
 INSTANTIATE_TEST_SUITE_P(, FailbackCrashTest,
                          testing::Values(std::pair(1, 0), std::pair(3, 0), std::pair(3, 1),
                                          std::pair(5, 1), std::pair(5, 2)));
+
+TEST_F(ElectionLivenessTest, NodeServesIfMostManagersCrashAtAFailback) {
+  start_cluster(3, 1, /*manager_count=*/3);
+  restart_first_replica();
+  wait_until([&] { return !get_replica(1).get_status().is_serving; });
+  const std::array managers = {&get_manager(), &machines_.back()};
+  for (TestMachine* manager : managers) manager->kill();
+  const bool has_committed = commits_after_timeout();
+  EXPECT_KNOWN_BUG("KB21", EXPECT_TRUE(has_committed));
+  for (TestMachine* manager : managers) start_machine(*manager);
+  EXPECT_TRUE(commits_after_timeout());
+}
 
 TEST_F(ElectionLivenessTest, ElectionsBackOffIfEachPrimaryReachesItsFollowersOnlyBriefly) {
   start_cluster(3);

@@ -161,7 +161,9 @@ TEST_P(PausedWitnessTest, ResumeWaitsForAnAttachedNodeThatDoesNotAnswer) {
   for (const size_t index : {0, 1}) start_machine(get_replica(index));
   wait_until_operator_is_needed();
   for (const size_t index : {0, 1, 2}) get_replica(index, 1).process->pause();
-  EXPECT_EQ(resume_without({&get_replica(2)}).code(), StatusCode::kFailedPrecondition);
+  const Status refusal = resume_without({&get_replica(2)});
+  EXPECT_EQ(refusal.code(), StatusCode::kFailedPrecondition);
+  EXPECT_NE(refusal.message().find(get_replica(0, 1).address), std::string::npos);
   wait_until_operator_is_needed();
   if (GetParam()) {
     expect_resume({&get_replica(2), &get_replica(0, 1), &get_replica(1, 1), &get_replica(2, 1)});

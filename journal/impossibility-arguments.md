@@ -1,0 +1,75 @@
+# Attempts to refute the impossibility arguments
+
+KB7(a), KB7(e), KB17, KB18, KB22 and FORCE1 were argued to be unfixable. An independent model-run review compared each known issue
+with its proof, and looked for evidence that survives and is not used. All six proofs hold, and are in
+[guarantees.md](../docs/guarantees.md#limits). Four of the issues covered more than their proofs.
+
+## KB7(e): reverted memory
+
+The earlier tests edited reports, because a simulated process cannot be reverted. `LiveSnapshotTest` runs a second cluster with the same
+seed further, and restarts the servers that are not reverted on its disks. That showed two cases that the issue did not list.
+
+| Case | Unused evidence | Fix | Test |
+|---|---|---|---|
+| The manager has restarted, and the log is shorter. | The stored persisted LSN | A new leader starts its check from that LSN. | `RestartedManagerFencesAPrimaryBelowTheStoredLsn` |
+| The same, and the log has regained its length. | The primary has reported its stored watermark, and so must remember it. | The leader returns the watermark like a reported LSN. | `RegainedLengthTest` |
+| The manager's first answer is lost. | The earlier report, which the next one overwrote | The manager repeats up to 16 LSNs until the primary has checked them. | The same |
+| A reverted voter and a lagging one form a majority. | The watermark, from which voters were exempt | It applies to voters too. | `VoterBelowItsWatermarkCountsAsReverted` |
+| New: only the primary is reverted, and appends a few records. It then follows its successor with different bytes under equal LSNs. | The successor has more records of the ballot than their author. | The former primary erases its copy. | `RevertedPrimaryTest` |
+| New: that primary keeps its role beside a lagging follower. | The other follower's longer log, which only caused a reconnection | The primary resigns, and stops being a voter. | `PrimaryResignsBeforeAFollowerWithALongerLog` |
+
+The erasure is an exception to I6. A flag in memory would keep the old copy until the new one is complete, but a restart would then trust the diverged copy again.
+
+**Fixable, not fixed.** A primary that regains its log length, and then crashes or is deposed before a manager answers it, stays undetected
+(`RevertBeforeACrashIsDetected`, `DeposedPrimaryThatHasRegainedItsLogLengthReplacesItsCopy`). So does one that reports exactly the same LSN again, or that restarts before it meets its successor.
+LSNs cannot show these, but records can: the primary could log a random value with each report, and replicas and managers could compare the latest values. That changes the log, the
+snapshot and the managers' state. Clients and other nodes could also compare the persisted LSN that they have seen with that of a new connection.
+
+**Rejected.** A former primary could always truncate to its last acknowledged record. It would then forget records that may be persisted, which a voter must not.
+
+## KB7(a) and FORCE1: reverted disks
+
+| Attempt | Result |
+|---|---|
+| Other nodes keep a durable overwrite of an update that the reverted node lacks. | Failed. If the other node has not logged the watermark, its log equals that of a power failure before the first update was durable, in which both must be undone. |
+| The durable result waits until that watermark is logged. | Rejected: one more sync on the commit path, and it only adds a disk to the set that must be reverted. |
+| An abort waits until another participant has logged it. | Rejected: in FORCE1 that participant is unreachable, which is the reason for the abort. |
+| `resume` aborts open votes. | Failed [before](bugs/FORCE1-FORCE2.md): it loses durable updates after a plain power failure. |
+| A restart first asks the connected clients for their proofs. | Fixable, not fixed. It needs a poll of thousands of clients with a timeout, and misses those that are reconnecting. Today such a client stops the node one round trip after it has started to serve. |
+| A client that reaches no manager sends its proof through a replica. | Fixable, not fixed. It needs forwarding in the replica and in the manager. |
+
+## KB22: a backup without an added node
+
+| Who knows of the node | Result |
+|---|---|
+| The backup's file, a running replica or a manager's state | Already used. |
+| Only the manager's file | Already used: the restart waits for that node, so no primary serves the backup. A test now shows it. |
+| Only a connected client | Fixed. The client sends its persistence proof for each node that a membership lacks, and the manager refuses the backup's marker. A client that never got a persisted LSN from the node has no proof, and its word alone must not stop backups. |
+
+## KB18: an early result older than 200 ms
+
+| Cause | Result |
+|---|---|
+| A stall that starts after the last sync | The proof holds. |
+| A partition alone | The issue was wrong. A majority has the record in memory, and syncs it without a further message (`PowerFailureAfterAPartitionUndoesNoEarlyResult`). |
+| A partition that leaves a follower with a slow or stalled disk | Fixed. The primary knew that disk's latency, but used only the past syncs of the majority. Each heartbeat now takes the latency of the reachable majority (`SlowMajorityTest`). The two heartbeats that detect a partition remain, like an unforeseen stall. |
+| A burst on a disk below about 20 MiB/s | Fixable, not fixed. The 4 MiB could start small and follow the measured write rate. Updates pause at that limit, so a wrong estimate costs throughput, and the change needs benchmarks. The simulated disk has no bandwidth, so no test shows the case. |
+
+## KB17: a stopped clock
+
+| Attempt | Result |
+|---|---|
+| A clock that counts a suspend | Already used: `CLOCK_BOOTTIME`, read again just before the result. |
+| Polling the sockets before the result | Failed. A paused machine has received nothing, and a node that loses power sends nothing. The test had let the close of the connection reach the client, and now does not. |
+| A round trip before the result | Failed. The pause can follow it, and it doubles the latency. |
+
+## A test that depended on its seed
+
+`PrimaryKeepsWaitingAfterAResetOfItsOwnConnections` failed after the restart rule was rewritten. After the reset, the primary reconnects to its follower and
+to the manager in a random order. If the manager is first, it elects the follower, the third replica catches up from that one, and the stop
+correctly ends early. Of 200 random sequences, that happened in 126 on 0.4.0 and in 109 afterwards, and the node served without loss in all 400.
+The test was wrong. A wider partition made it pass, but only through the election, so each order now has its own test.
+
+## Cost
+
+No fix adds a message or a sync to a commit. `CurrentBallot` carries a list of usually one LSN in place of one LSN. Not measured.

@@ -1,0 +1,137 @@
+// Servers whose memory and disk are reverted together, as by a live snapshot of their machines.
+#include "control/control_messages.h"
+#include "storage/image.h"
+#include "unit/known_bugs.h"
+#include "unit/replica/recovery_cluster.h"
+
+namespace minitx {
+namespace {
+
+constexpr int kForgottenUpdateCount = 10;
+
+// A simulated process cannot be reverted, but the simulation is deterministic. A second cluster
+// with the same seed therefore runs ahead, and the servers that are not reverted restart on its
+// disks.
+class LiveSnapshotTest : public RecoveryCluster {
+ protected:
+  // Leaves this cluster at the time of the snapshot. In the second cluster, the machines at
+  // `stopped_indexes` miss the later updates.
+  void run_ahead(size_t replica_count, const std::vector<size_t>& stopped_indexes = {}) {
+    LiveSnapshotTest later;
+    for (LiveSnapshotTest* cluster : {this, &later}) {
+      cluster->start_cluster(replica_count);
+      cluster->increment_counter();
+      cluster->world_.run_for(3s);
+    }
+    for (const size_t index : stopped_indexes) later.machines_[index].kill();
+    for (int count = 0; count < kForgottenUpdateCount; ++count) later.increment_counter();
+    later.world_.run_for(3s);
+    later_disks_ = later.crash_cluster();
+  }
+
+  // The indexes are those of machines_, in which the manager is the first.
+  void restart_on_later_disks(const std::vector<size_t>& indexes) {
+    for (const size_t index : indexes) restart_on_snapshot(machines_[index], later_disks_[index]);
+  }
+
+  // The primary gives the LSNs of the forgotten updates to other updates.
+  void reuse_lsns(int update_count) {
+    for (int count = 0; count < update_count; ++count) {
+      coordinator_->execute(session_id_, Minitransaction().add(0, 8 + 8 * count, 1), {},
+                            [](TransactionResult) {});
+    }
+    world_.run_for(20ms);
+  }
+
+  // The primary is the only reverted server. Of four replicas, the others depose it meanwhile.
+  void revert_primary(size_t replica_count, int reused_lsn_count) {
+    run_ahead(replica_count);
+    std::vector<size_t> other_indexes = {0, 2, 3, 4};
+    other_indexes.resize(replica_count);
+    for (const size_t index : other_indexes) machines_[index].process->pause();
+    reuse_lsns(reused_lsn_count);
+    replace_client();
+    get_replica(0).process->pause();
+    restart_on_later_disks(other_indexes);
+    world_.run_for(10s);
+    get_replica(0).process->resume();
+    world_.run_for(10s);
+  }
+
+ private:
+  void TestBody() override {}
+
+  Snapshots later_disks_;
+};
+
+TEST_F(LiveSnapshotTest, RestartedManagerFencesAPrimaryBelowTheStoredLsn) {
+  run_ahead(1);
+  restart_on_later_disks({0});
+  world_.run_for(10s);
+  ASSERT_FALSE(get_replica(0).get_status().is_serving);
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
+  restart_on_later_disks({1});
+  EXPECT_EQ(read_counter(), 1 + kForgottenUpdateCount);
+}
+
+// The parameter is whether the manager's first answers are lost.
+class RegainedLengthTest : public LiveSnapshotTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RegainedLengthTest, RestartedManagerStopsAPrimaryThatNeverReportedItsWatermark) {
+  run_ahead(1);
+  get_manager().kill();
+  reuse_lsns(4 * kForgottenUpdateCount);
+  int lost_count = GetParam() ? 3 : 0;
+  world_.get_network().set_message_editor([&](const MessageEvent& event) -> std::vector<Bytes> {
+    if (get_message_type(event.data) == CurrentBallot::kType && lost_count-- > 0) return {};
+    return {Bytes(event.data)};
+  });
+  restart_on_later_disks({0});
+  world_.run_for(10s);
+  world_.get_network().set_message_editor({});
+  EXPECT_FALSE(get_replica(0).get_status().is_serving);
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kDataLoss);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RegainedLengthTest, testing::Bool());
+
+// The parameter is the replica count.
+class RevertedPrimaryTest : public LiveSnapshotTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(RevertedPrimaryTest, PrimaryWithAShorterLogReplacesItsCopy) {
+  revert_primary(GetParam(), /*reused_lsn_count=*/2);
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), 1 + kForgottenUpdateCount);
+  expect_equal_images();
+}
+
+INSTANTIATE_TEST_SUITE_P(, RevertedPrimaryTest, testing::Values(3, 4));
+
+TEST_F(LiveSnapshotTest, DeposedPrimaryThatHasRegainedItsLogLengthReplacesItsCopy) {
+  revert_primary(4, /*reused_lsn_count=*/4 * kForgottenUpdateCount);
+  wait_until_healthy();
+  Image& image = *get_replica(0).replica->get_image();
+  wait_until([&] { return image.load_range(0, sizeof(uint64_t)); });
+  const uint64_t counter = *decode<uint64_t>(image.read(0, sizeof(uint64_t)));
+  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_EQ(counter, 1 + kForgottenUpdateCount));
+}
+
+// Only replica 1 has the forgotten updates, and no manager knows of them.
+TEST_F(LiveSnapshotTest, PrimaryResignsBeforeAFollowerWithALongerLog) {
+  run_ahead(3, /*stopped_indexes=*/{0, 3});
+  restart_on_later_disks({2});
+  world_.run_for(10s);
+  EXPECT_EQ(read_counter(), 1 + kForgottenUpdateCount);
+  expect_equal_images();
+}
+
+TEST_F(LiveSnapshotTest, RevertWithoutAWitnessServesNoOldBytes) {
+  run_ahead(1, /*stopped_indexes=*/{0});
+  restart_on_later_disks({0});
+  world_.run_for(10s);
+  const uint64_t counter = read_counter();
+  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_EQ(counter, 1 + kForgottenUpdateCount));
+}
+
+}  // namespace
+}  // namespace minitx
