@@ -12,10 +12,12 @@ backup while the clients were running.
 
 The procedure now stops the clients, and waits until no node has a lock, before the backup. No vote is open then.
 
-The bug stays open for a backup that an old release took under load, because no restore can decide it. In one run both
-votes precede the cut, and the client acknowledges the update. In another, the same votes precede the cut, and the
-client revokes them after it and reports an abort. The two backups have the same bytes; the first needs a commit, and
-the second an abort.
+No restore can decide a backup that an old release took under load. In one run both votes precede the cut, and the client
+acknowledges the update. In another, the same votes precede the cut, and the client revokes them after it and reports an
+abort. The two backups have the same bytes; the first needs a commit, and the second an abort.
+
+0.4.0 omitted such updates with a warning. `restore` now refuses the backup. [`minitx salvage --from`](../offline-salvage.md)
+lists each undecided update with its ranges, needs `--accept-data-loss`, and applies them, so no durable update is missing.
 
 ## Cost
 
@@ -23,5 +25,5 @@ The downtime of an upgrade includes the backup.
 
 ## Test
 
-`test_backup_without_outcomes_keeps_every_committed_update` in `tests/integration/test_open_client_bugs.py` is expected
-to fail.
+`test_backup_without_outcomes_keeps_every_committed_update` and `test_backup_with_undecided_updates_needs_a_salvage` in
+`tests/integration/test_backup_outcomes.py`.

@@ -6,7 +6,6 @@ import os
 import re
 import shutil
 import struct
-import threading
 from pathlib import Path
 
 import pytest
@@ -15,6 +14,7 @@ from local_cluster import (
 )
 from loopback_hosts import reserve_hosts
 from mounts import mount_file_system, requires_fuse
+from threaded_workload import ThreadedWorkload
 
 import minitx
 
@@ -26,27 +26,12 @@ BLOCK_BYTES = 4096
 FRAME_HEADER = struct.Struct("<40xQ8x")
 
 
-class CounterWorkload:
+class CounterWorkload(ThreadedWorkload):
     """Each writer adds 1 to its counter on every node, in one minitransaction."""
 
     def __init__(self, cluster):
-        self.client = minitx.connect(str(cluster.cluster_file))
+        super().__init__(cluster, WRITER_COUNT)
         self.durable_counts = [0] * WRITER_COUNT
-        self.is_stopping = False
-        self.threads = [
-            threading.Thread(target=self.run_writer, args=(index,)) for index in range(WRITER_COUNT)
-        ]
-
-    def __enter__(self):
-        for thread in self.threads:
-            thread.start()
-        return self
-
-    def __exit__(self, *exception):
-        self.is_stopping = True
-        for thread in self.threads:
-            thread.join()
-        self.client.close()
 
     def run_writer(self, index):
         session = self.client.create_session()

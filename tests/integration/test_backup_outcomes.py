@@ -4,13 +4,13 @@ import itertools
 import json
 import random
 import shutil
-import threading
 from pathlib import Path
 from typing import NamedTuple
 
 import pytest
 from local_cluster import LocalCluster, run_minitx, wait_until
 from salvaged_clusters import describe_sources, salvage_cluster, start_from_backup
+from threaded_workload import ThreadedWorkload
 
 import minitx
 
@@ -20,29 +20,16 @@ MAX_UPDATE_COUNT = 4 << 20
 MIN_TIMEOUT_SECONDS = 50e-6
 
 
-class RevokingWorkload:
+class RevokingWorkload(ThreadedWorkload):
     """Update N sets byte N on both nodes, with a timeout near the time that its votes take."""
 
     def __init__(self, cluster):
-        self.client = minitx.connect(str(cluster.cluster_file))
+        super().__init__(cluster, WRITER_COUNT)
         self.update_indexes = itertools.count()
         self.durable_indexes = []
         self.aborted_indexes = []
-        self.is_stopping = False
-        self.threads = [threading.Thread(target=self.run_writer) for _ in range(WRITER_COUNT)]
 
-    def __enter__(self):
-        for thread in self.threads:
-            thread.start()
-        return self
-
-    def __exit__(self, *exception):
-        self.is_stopping = True
-        for thread in self.threads:
-            thread.join()
-        self.client.close()
-
-    def run_writer(self):
+    def run_writer(self, writer_index):
         session = self.client.create_session()
         timeout = 0.002
         while not self.is_stopping and (index := next(self.update_indexes)) < MAX_UPDATE_COUNT:

@@ -4,7 +4,6 @@ import itertools
 import random
 import shutil
 import subprocess
-import threading
 
 import minitx
 import pytest
@@ -15,6 +14,7 @@ from salvaged_clusters import (
     start_from_backup,
 )
 from test_old_disks import is_synced
+from threaded_workload import ThreadedWorkload
 
 NODE_COUNT = 3
 MAX_UPDATE_COUNT = 1 << 20
@@ -26,31 +26,16 @@ def list_participants(index):
     return [node_id for node_id in range(NODE_COUNT) if (index % 7 + 1) >> node_id & 1]
 
 
-class MarkingLoad:
+class MarkingLoad(ThreadedWorkload):
     """Update N sets byte N and adds 1 to a counter on each of its one to three nodes."""
 
     def __init__(self, cluster):
-        self.client = minitx.connect(cluster.cluster_file)
+        super().__init__(cluster, writer_count=12)
         self.update_indexes = itertools.count()
         self.durable_indexes = []
-        self.is_stopping = False
-        self.threads = [
-            threading.Thread(target=self.run_session, args=(ack,))
-            for ack in ["durable", "early"] * 6
-        ]
 
-    def __enter__(self):
-        for thread in self.threads:
-            thread.start()
-        return self
-
-    def __exit__(self, *exception):
-        self.is_stopping = True
-        for thread in self.threads:
-            thread.join()
-        self.client.close()
-
-    def run_session(self, ack):
+    def run_writer(self, writer_index):
+        ack = "early" if writer_index % 2 else "durable"
         session = self.client.create_session()
         while not self.is_stopping and (index := next(self.update_indexes)) < MAX_UPDATE_COUNT:
             transaction = minitx.Minitransaction()
@@ -302,10 +287,12 @@ def test_hosts_salvage_their_shares(allocate_cluster):
     target = allocate_cluster()
     run_minitx("init", "--for-restore", "--dir", target.directory, "--nodes", 2,
                "--data-root", target.directory / "data", "--hosts", ",".join(new_hosts))
-    for host in new_hosts:
+    # The third replica of each node catches up after the start.
+    for host in new_hosts[:2]:
         target.run("restore", "--from", backup_directory, "--host", host)
     target.start()
     target.run("exec", "compare 0 0 first", "compare 1 0 other", "write 0 0 later")
+    target.wait_until_healthy()
 
 
 def test_steps_refuse_a_source_that_has_served_since_its_summary(start_cluster):
