@@ -380,3 +380,21 @@ def test_primary_moves_back_while_a_standby_answers(cluster, counter):
     fail_over_primary(cluster, counter, 0)
     cluster.start()
     wait_until(lambda: cluster.get_primary(0)["address"] == preferred_address, "the failback")
+
+
+def test_salvage_reads_the_evidence_in_etcd(cluster, etcd_members):
+    data_directory, old_directory = cluster.directory / "data", cluster.directory / "old"
+    cluster.stop()
+    shutil.copytree(data_directory, old_directory)
+    cluster.start()
+    cluster.stop()
+    assert cluster.run_json("salvage", "--dry-run")["is_lossless"]
+    shutil.rmtree(data_directory)
+    old_directory.rename(data_directory)
+    assert not cluster.run_json("salvage", "--dry-run")["is_lossless"]
+
+    for member in etcd_members:
+        member.kill()
+        member.wait()
+    assert "--without etcd" in cluster.run("salvage", "--dry-run", check=False).stderr
+    cluster.run("salvage", "--dry-run", "--without", "etcd")

@@ -171,6 +171,32 @@ def test_directory_of_another_cluster_is_no_copy(start_cluster, allocate_cluster
     assert read_bytes(target, 0, 0, 7) == b"own\0\0\0\0"
 
 
+def test_clone_of_the_survivor_proves_nothing(start_cluster):
+    cluster = start_cluster(node_count=1)
+    membership_path = cluster.directory / "node-0-0" / "membership.1"
+    wait_until(membership_path.exists, "the address in the directory")
+    cluster.stop("--kill", "--manager", 0)
+    cluster.stop("--kill")
+    for index in (1, 2):
+        shutil.rmtree(cluster.directory / f"node-0-{index}")
+        shutil.copytree(cluster.directory / "node-0-0", cluster.directory / f"node-0-{index}")
+    report = cluster.run_json("salvage", "--dry-run")
+    assert list_incomplete_nodes(report) == [0]
+    assert sum("another address" in source["problem"] for source in report["sources"]) == 2
+
+
+def test_stored_membership_overrides_the_cluster_file(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    old_text = cluster.cluster_file.read_text()
+    cluster.run("add-nodes", "--nodes", 1)
+    cluster.run("add-nodes", "--nodes", 1, "--no-start")
+    cluster.stop()
+    report = cluster.run_json("salvage", "--dry-run")
+    assert report["is_lossless"] and len(report["nodes"]) == 2
+    cluster.cluster_file.write_text(old_text)
+    assert "latest cluster.toml" in cluster.run("salvage", "--dry-run", check=False).stderr
+
+
 def invert_byte(path, offset):
     with open(path, "r+b") as file:
         file.seek(offset)

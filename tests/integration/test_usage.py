@@ -24,6 +24,7 @@ CLUSTER_COMMANDS = [
     "write 0 0 a", "exec 'read 0 0 1'", "load 0 0 /dev/null", "add-nodes --nodes 1",
     "enlarge --size 1GiB", "replace --host a --with b", "top",
     "add-managers", "resume --without a --disks-destroyed",
+    "salvage --dry-run", "salvage summarize --output unused",
     "exporter", "backup --output unused", "fs check", "fs format", "fs mount .", "bench kv",
     "bench fs", "bench hot", "bench populate --fill 0.5",
 ]

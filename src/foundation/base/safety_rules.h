@@ -47,6 +47,9 @@ enum class SafetyRule : uint8_t {
   kConfirmedManagers,  // An empty manager uses only a list that replicas have confirmed.
   kLatestManagers,     // A leader steps down when a replica knows a later list of managers.
   kDirectoryAddress,   // A data directory counts only at the address that it stores.
+  kSalvageTruncation,  // A salvage omits the records that a failure entry has lost.
+  kSalvageQuorum,      // A salvage calls a node complete only with the quorum of a restart.
+  kSalvageDependents,  // A salvage undoes nothing for a record that an incomplete node lacks.
   kStoredPromises,     // A manager's vote counts only once it is synced.
   kKeptDamagedCopy,    // Damaged data stays until its replacement is durable.
   kSharedPoints,       // S17

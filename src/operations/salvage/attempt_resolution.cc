@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/safety_rules.h"
 #include "protocol/data_loss.h"
 
 namespace minitx {
@@ -110,7 +111,7 @@ class AttemptResolver {
     if (point.node_id >= logs_.size() || !is_missing(point)) return false;
     const FailureLog& failure_log = evidence_.failure_log;
     if (!failure_log.is_lost(point.node_id, point.lsn)) {
-      return is_complete(point.node_id);
+      return is_complete(point.node_id) || !is_rule_enabled(SafetyRule::kSalvageDependents);
     }
     return failure_log.requires_undo(point.node_id, point.lsn) &&
            !evidence_.nodes[point.node_id].is_persisted(point.lsn);

@@ -25,6 +25,12 @@ Status index_sources(ClusterId cluster_id, std::span<const SourceSummary> summar
   return {};
 }
 
+bool has_records_beyond(size_t node_count, const MergedEvidence& merged) {
+  return std::ranges::any_of(merged.sources_by_address, [&](const auto& item) {
+    return item.second->node_id >= node_count && item.second->copy.get_last_lsn() != 0;
+  });
+}
+
 // The stored memberships override cluster.toml, which may be older than the cluster.
 Status merge_nodes(const ClusterConfig& config, MergedEvidence& merged) {
   Membership membership;
@@ -37,10 +43,16 @@ Status merge_nodes(const ClusterConfig& config, MergedEvidence& merged) {
     }
   }
   for (const NodeConfig& node : membership.nodes) merged.nodes.push_back({node});
-  for (size_t index = merged.nodes.size(); index < config.nodes.size(); ++index) {
+  size_t node_count = config.nodes.size();
+  // cluster.toml also lists the planned nodes, which have no data.
+  if (!membership.planned_nodes.empty() && !has_records_beyond(membership.nodes.size(), merged)) {
+    node_count = membership.nodes.size();
+  }
+  for (size_t index = merged.nodes.size(); index < node_count; ++index) {
     merged.nodes.push_back({config.nodes[index]});
   }
-  merged.manager_addresses = list_manager_addresses(config.managers);
+  merged.manager_addresses =
+      membership.managers.empty() ? list_manager_addresses(config.managers) : membership.managers;
   return {};
 }
 
@@ -107,7 +119,7 @@ Status check_known_node(NodeId node_id, const MergedEvidence& merged) {
 
 std::optional<size_t> NodeEvidence::find_replica_index(const SourceSummary& source) const {
   const auto replica = std::ranges::find(config.replicas, source.address, &ReplicaConfig::address);
-  if (replica == config.replicas.end()) return std::nullopt;
+  if (replica == config.replicas.end() || source.copy.has_other_address) return std::nullopt;
   return replica - config.replicas.begin();
 }
 
@@ -121,7 +133,9 @@ StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
     for (const FailureEntry& entry : source->evidence.failure_entries.entries) {
       MINITX_RETURN_IF_ERROR(merged.failure_log.merge_entries(0, {&entry, 1}));
     }
-    if (source->is_manager) continue;
+    const bool is_planned =
+        source->node_id >= merged.nodes.size() && source->copy.get_last_lsn() == 0;
+    if (source->is_manager || is_planned) continue;
     MINITX_RETURN_IF_ERROR(check_known_node(source->node_id, merged));
     merged.nodes[source->node_id].sources.push_back(source);
   }

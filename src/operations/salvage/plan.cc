@@ -61,6 +61,12 @@ NodePlan make_node_plan(ClusterId cluster_id, NodeId node_id, const NodeEvidence
   return plan;
 }
 
+std::string describe_problem(const SourceSummary& source) {
+  if (!source.problem.empty()) return source.problem;
+  if (!source.copy.damaged_ranges.empty()) return "the checkpoint is damaged";
+  return source.copy.has_other_address ? "the directory belongs to another address" : "";
+}
+
 }  // namespace
 
 StatusOr<SalvagePlan> plan_salvage(const ClusterConfig& config,
@@ -88,10 +94,7 @@ StatusOr<SalvagePlan> plan_salvage(const ClusterConfig& config,
   }
   resolve_attempts(evidence, logs, choices, plan);
   for (const auto& [address, source] : evidence.sources_by_address) {
-    plan.sources.push_back({address, source->copy.fingerprint, source->problem});
-    if (source->problem.empty() && !source->copy.damaged_ranges.empty()) {
-      plan.sources.back().problem = "the checkpoint is damaged";
-    }
+    plan.sources.push_back({address, source->copy.fingerprint, describe_problem(*source)});
   }
   return plan;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
 #include "manager/election.h"
 #include "manager/old_disk_detector.h"
 #include "protocol/data_loss.h"
@@ -101,7 +102,7 @@ class SourceChooser {
         surviving_lsn = std::min(surviving_lsn, lsn);
       }
     }
-    if (surviving_lsn < end_lsn) {
+    if (surviving_lsn < end_lsn && is_rule_enabled(SafetyRule::kSalvageTruncation)) {
       truncate_ballot_ends(log.ballot_ends, surviving_lsn);
     }
     return log;
@@ -187,7 +188,7 @@ class SourceChooser {
           fmt::format("the log lacks persisted records: last_lsn={:#x} persisted_lsn={:#x}",
                       chosen.get_last_lsn(), *missing_lsn));
     }
-    if (!has_quorum(chosen)) {
+    if (!has_quorum(chosen) && is_rule_enabled(SafetyRule::kSalvageQuorum)) {
       problems.push_back(fmt::format(
           "too few copies are intact to show that the log is complete: replica_count={}",
           node_.config.replicas.size()));

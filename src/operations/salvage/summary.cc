@@ -5,7 +5,7 @@
 #include "manager/cluster_state.h"
 #include "manager/file_state_store.h"
 #include "manager/state_copy.h"
-#include "replica/membership_file.h"
+#include "replica/directory_release.h"
 #include "salvage/attempt_tracker.h"
 #include "salvage/stored_copy.h"
 #include "storage/run_writer.h"
@@ -88,8 +88,11 @@ StatusOr<SourceSummary> summarize_replica(const ClusterProcess& process, Disk& d
   evidence.failure_entries = copy_entries_after(state.get_failure_log(), 0);
   evidence.known_lsns.push_back({node_id, copy.get_persisted_lsn()});
   add_witnessed_lsns(state, evidence);
-  MINITX_ASSIGN_OR_RETURN(Membership membership, read_stored_membership(disk, process.cluster_id));
-  evidence.memberships.push_back(std::move(membership));
+  MINITX_ASSIGN_OR_RETURN(MembershipRecord record,
+                          read_membership_record(disk, process.cluster_id));
+  summary.copy.has_other_address =
+      !check_directory_address(record, process.address, disk.get_directory()).ok();
+  evidence.memberships.push_back(std::move(record.membership));
   return summary;
 }
 
@@ -110,6 +113,7 @@ StatusOr<SourceSummary> summarize_manager_state(const ClusterProcess& process, S
   std::erase_if(values, [](const auto& item) { return item.second.empty(); });
   SourceSummary summary = summarize_missing_source(process, "");
   StoreEvidence& evidence = summary.evidence;
+  MINITX_RETURN_IF_ERROR(extract_displaced_evidence(values, evidence));
   const StatusOr<ClusterState> state = decode_state(process.cluster_id, values);
   if (!state.ok()) {
     return make_error(state.status().code(), "{}: {}", process.get_name(),

@@ -49,6 +49,8 @@ struct LocalCommit {
 struct CopySummary {
   // StoredCopy::compute_fingerprint, or 0 if the directory has no copy.
   uint64_t fingerprint = 0;
+  // The directory may be a clone of another replica's, so it counts toward no quorum.
+  bool has_other_address = false;
   // The last LSN of each ballot. It is empty if the directory has no record.
   std::vector<Lsn> ballot_ends;
   // See Manifest::consistent_lsn.
@@ -66,8 +68,8 @@ struct CopySummary {
   // The encoding of each LocalCommit after the copy's own persisted LSN. They are many, and the
   // plan decodes only those of an incomplete node.
   Bytes local_commits;
-  MINITX_FIELDS(fingerprint, ballot_ends, consistent_lsn, terms, image_bytes, export_bytes,
-                damaged_ranges, attempts, unlisted_lsn, local_commits)
+  MINITX_FIELDS(fingerprint, has_other_address, ballot_ends, consistent_lsn, terms, image_bytes,
+                export_bytes, damaged_ranges, attempts, unlisted_lsn, local_commits)
 
   Lsn get_last_lsn() const { return ballot_ends.empty() ? 0 : ballot_ends.back(); }
 };

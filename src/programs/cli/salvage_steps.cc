@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "cli/etcd_state.h"
 #include "cli/progress_printer.h"
+#include "config/address.h"
 #include "config/cluster_file.h"
 #include "config/server_names.h"
 #include "config/text.h"
@@ -43,12 +44,13 @@ StatusOr<SalvageSources> load_cluster_sources(const SalvageOptions& options) {
 
 Status parse_choices(const SalvageOptions& options, SalvageSources& sources) {
   SalvageChoices& choices = sources.choices;
-  std::vector<std::string> names = options.destroyed_names;
-  if (!sources.config.etcd_endpoints.empty() && std::erase(names, kEtcdName) > 0) {
-    choices.destroyed_addresses.insert(kEtcdName);
-  }
-  if (!names.empty()) {
-    MINITX_ASSIGN_OR_RETURN(const auto addresses, resolve_server_names(sources.config, names));
+  for (const std::string& name : options.destroyed_names) {
+    // The stored membership can have an address that cluster.toml lacks.
+    if (split_address(name).ok() || (name == kEtcdName && !sources.config.etcd_endpoints.empty())) {
+      choices.destroyed_addresses.insert(name);
+      continue;
+    }
+    MINITX_ASSIGN_OR_RETURN(const auto addresses, resolve_server_names(sources.config, {&name, 1}));
     choices.destroyed_addresses.insert(addresses.begin(), addresses.end());
   }
   choices.chosen_addresses = {options.chosen_addresses.begin(), options.chosen_addresses.end()};

@@ -164,7 +164,8 @@ TEST(SalvagePlanTest, ChoosesTheSourceOfEachNode) {
        [](Sources& sources) {
          sources.keep_only_first_copy(0);
          sources.add_entry({0, 2, make_first_lsn(50)});
-       }},
+       },
+       SafetyRule::kSalvageTruncation},
       {"failure entry from an old disk", "0 incomplete",
        [](Sources& sources) {
          add_second_history(sources);
@@ -223,7 +224,8 @@ TEST(SalvagePlanTest, ChoosesTheSourceOfEachNode) {
 TEST(SalvagePlanTest, CallsANodeCompleteOnlyOnTheEvidenceOfARestart) {
   check_cases({
       {"one empty copy", "", [](Sources& sources) { sources.get_copy(0, 1) = {}; }},
-      {"one survivor", "0 incomplete", [](Sources& sources) { sources.keep_only_first_copy(0); }},
+      {"one survivor", "0 incomplete", [](Sources& sources) { sources.keep_only_first_copy(0); },
+       SafetyRule::kSalvageQuorum},
       {"one survivor of a graceful stop", "",
        [](Sources& sources) {
          sources.keep_only_first_copy(0);
@@ -340,7 +342,7 @@ TEST(SalvagePlanTest, ReportsEveryAttemptThatAnIncompleteNodeLeavesInDoubt) {
          sources.choices.aborts_undecided = true;
        }},
       {"commit of a missing vote", "1 incomplete; partial applied [1]",
-       [](Sources& sources) { sources.add_commit(101); }},
+       [](Sources& sources) { sources.add_commit(101); }, SafetyRule::kSalvageDependents},
       {"commit of a vote that a checkpoint has absorbed", "1 incomplete",
        [](Sources& sources) {
          sources.add_commit(90);
@@ -349,7 +351,7 @@ TEST(SalvagePlanTest, ReportsEveryAttemptThatAnIncompleteNodeLeavesInDoubt) {
       {"commit of a vote in another history", "1 incomplete; partial applied [1]",
        [](Sources& sources) { sources.add_commit(90); }},
       {"dependent of a missing record", "1 incomplete; dependent applied [1]",
-       [](Sources& sources) { sources.add_dependent(97, 101); }},
+       [](Sources& sources) { sources.add_dependent(97, 101); }, SafetyRule::kSalvageDependents},
       {"commit of a vote that a failure entry has lost",
        "0 undoes 95; 1 from a to 1.50; 1 incomplete",
        [](Sources& sources) {
