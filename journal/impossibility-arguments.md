@@ -44,7 +44,10 @@ snapshot and the managers' state. Clients and other nodes could also compare the
 |---|---|
 | The backup's file, a running replica or a manager's state | Already used. |
 | Only the manager's file | Already used: the restart waits for that node, so no primary serves the backup. A test now shows it. |
-| Only a connected client | Fixed. The client sends its persistence proof for each node that a membership lacks, and the manager refuses the backup's marker. A client that never got a persisted LSN from the node has no proof, and its word alone must not stop backups. |
+| Only a connected client | Fixed. The client sends its persistence proof for each node that a membership lacks, and the manager refuses the backup's marker. A client that has seen no data record of the node persisted sends nothing. |
+
+**Failed attempt.** The first version also sent the proof of the record that starts a ballot. No server need remember such a term, so the manager took it for an abandoned one, and
+stopped a node that had lost nothing. One of 12,000 simulator seeds showed it (`ClientStopsNoAddedNodeThatHadPersistedNothing`).
 
 ## KB18: an early result older than 200 ms
 

@@ -87,8 +87,11 @@ Status Coordinator::merge_membership(Membership&& membership) {
                       "the membership has a node without replicas: version={}", membership.version);
   }
   for (NodeId node_id = membership.nodes.size(); node_id < get_nodes().size(); ++node_id) {
-    if (durability_.get_failure_log().find_latest_entry(node_id))
+    if (durability_.get_failure_log().find_latest_entry(node_id) == nullptr) continue;
+    // The servers can forget a term without a persisted data record, and lose nothing.
+    if (get_lsn_index(links_.get_link(node_id).get_proven_lsn().persisted_lsn) != 0) {
       reverted_node_ids_.insert(node_id);
+    }
   }
   if (membership.version >= links_.get_membership().version &&
       membership.nodes.size() >= get_nodes().size()) {

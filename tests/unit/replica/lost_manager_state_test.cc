@@ -58,5 +58,32 @@ TEST_F(LostManagerStateTest, RestartWaitsForAnAddedNodeThatOnlyTheManagersFileLi
   EXPECT_EQ(get_node_status().wait_kind, WaitKind::kAbsentWitness);
 }
 
+using ForgottenTermTest = RecoveryCluster;
+
+TEST_F(ForgottenTermTest, ClientStopsNoAddedNodeThatHadPersistedNothing) {
+  start_cluster(1);
+  world_.run_for(2s);
+  const Snapshots old_disks = take_snapshots();
+  ASSERT_TRUE(execute_request(AddNodes{1, {{kNodeBytes, {{"added:1"}}}}}).ok());
+  TestMachine& added = add_machine("added:1", 1);
+  format_directory(added, config_.cluster_id);
+  start_machine(added);
+  wait_until([&] { return added.get_status().persisted_lsn != 0; });
+  added.disk.stall_for(1s);
+  wait_until([&] { return added.get_status().is_serving; });
+  execute(Minitransaction().read(1, 0, 8), {.timeout = 500ms});
+  added.lose_power();
+  for (const size_t index : {0, 1}) restart_on_snapshot(machines_[index], old_disks[index]);
+  world_.run_for(3s);
+  world_.get_network().partition_hosts(client_process_.get_host_name(), added.address);
+  start_machine(added);
+  world_.run_for(3s);
+  // The client repeats its claims on each new subscription.
+  world_.get_network().reset_connections(client_process_.get_host_name());
+  world_.run_for(3s);
+  world_.get_network().heal_partitions();
+  EXPECT_EQ(read_counter(1), 0);
+}
+
 }  // namespace
 }  // namespace minitx
