@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "storage/directory_inspection.h"
-#include "unit/replica/test_cluster.h"
+#include "unit/replica/salvage_helper.h"
 #include "unit/safety_rules.h"
 
 namespace minitx {
@@ -141,6 +141,10 @@ TEST_F(DamageTest, InterruptedCopyLeavesTheOldData) {
   Image& image = *get_replica(2).replica->get_image();
   wait_until([&] { return image.load_range(0, sizeof(uint64_t)); });
   EXPECT_EQ(decode<uint64_t>(image.read(0, sizeof(uint64_t))), 1);
+  const StatusOr<SalvageResult> result = salvage_machines(
+      world_, config_, machines_, {.destroyed_addresses = {get_replica(0).address}});
+  ASSERT_EQ(result.status().message(), "");
+  EXPECT_EQ(result->read_counter(), 1);
 }
 
 SAFETY_RULE_TEST_F(DamageTest, DamagedDirectoryIsKeptUntilItsReplacementIsComplete,
@@ -413,6 +417,10 @@ TEST_P(ReturningDiskTest, CurrentDiskStopsANodeOnOldDisks) {
   EXPECT_EQ(get_replica(1).get_status().last_lsn, inspect_files(current_disk)->last_lsn);
   EXPECT_EQ(get_node_status().wait_kind, WaitKind::kDataLoss);
   EXPECT_EQ(resume_without({&get_replica(1)}).code(), StatusCode::kFailedPrecondition);
+  const StatusOr<SalvageResult> result =
+      salvage_machines(world_, config_, machines_, {.chosen_addresses = {get_replica(1).address}});
+  ASSERT_EQ(result.status().message(), "");
+  EXPECT_NE(result->images[0].find_first_not_of('\0'), Bytes::npos);
 }
 
 TEST_F(DamageTest, RenamedFilesReplaceNoEarlierOnes) {

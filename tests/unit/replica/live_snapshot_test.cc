@@ -38,7 +38,7 @@ class LiveSnapshotTest : public RecoveryCluster {
   void reuse_lsns(int update_count) {
     for (int count = 0; count < update_count; ++count) {
       coordinator_->execute(session_id_, Minitransaction().add(0, 8 + 8 * count, 1), {},
-                            [](TransactionResult) {});
+                            [](const TransactionResult&) {});
     }
     world_.run_for(20ms);
   }

@@ -5,7 +5,7 @@
 #include "protocol/data_loss.h"
 #include "protocol/persistence_proof.h"
 #include "storage/mirrored_file.h"
-#include "unit/replica/test_cluster.h"
+#include "unit/replica/salvage_helper.h"
 
 namespace minitx {
 namespace {
@@ -102,6 +102,12 @@ class OldDiskTest : public TestCluster, public testing::WithParamInterface<size_
     std::vector<const TestMachine*> machines;
     for (const TestMachine& machine : machines_) machines.push_back(&machine);
     EXPECT_EQ(resume_without(machines).code(), StatusCode::kFailedPrecondition);
+  }
+
+  void expect_salvaged_counter(uint64_t expected_counter) {
+    const StatusOr<SalvageResult> result = salvage_machines(world_, config_, machines_);
+    ASSERT_EQ(result.status().message(), "");
+    EXPECT_EQ(result->read_counter(), expected_counter);
   }
 
   std::vector<const TestMachine*> list_replicas(NodeId node_id) {
@@ -291,6 +297,7 @@ TEST_P(OldDiskTest, LateProofStopsTheNodePermanently) {
   expect_refused_resume();
   start_node(1);
   expect_wait_reason("durable updates are lost");
+  expect_salvaged_counter(1);
 }
 
 TEST_P(OldDiskTest, LateProofFromADecisionStopsTheNode) {
@@ -308,6 +315,7 @@ TEST_P(OldDiskTest, ProofOfAClientStopsTheNodePermanently) {
   EXPECT_EQ(read_counter(1), 1);
   expect_refused_resume();
   expect_wait_reason("durable updates are lost");
+  expect_salvaged_counter(1);
 }
 
 TEST_P(OldDiskTest, ClaimWithoutAValidProofStopsNothing) {
@@ -331,6 +339,7 @@ TEST_P(OldDiskTest, ClaimWithoutAValidProofStopsNothing) {
   expect_refused_resume();
   EXPECT_EQ(execute(Minitransaction().read(0, 0, 8)).status.code(), StatusCode::kDataLoss);
   EXPECT_EQ(get_node_status().ballot, status.ballot);
+  expect_salvaged_counter(1);
 }
 
 TEST_P(OldDiskTest, FalseClaimDoesNotDelayTheNextElection) {

@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 
 #include "control/replacement_rule.h"
-#include "unit/replica/test_cluster.h"
+#include "unit/replica/salvage_helper.h"
 
 namespace minitx {
 namespace {
@@ -259,6 +259,9 @@ TEST_F(QuorumRuleTest, EmptyReplicasDoNotReviveADeposedPrimary) {
   EXPECT_EQ(resume_without({&get_replica(1), &get_replica(2)}).code(),
             StatusCode::kFailedPrecondition);
   wait_until_operator_is_needed();
+  const StatusOr<SalvageResult> result = salvage_machines(world_, config_, machines_);
+  ASSERT_EQ(result.status().message(), "");
+  EXPECT_FALSE(result->plan.is_lossless());
 }
 
 TEST_F(QuorumRuleTest, ReplicasIgnoreAnEmptiedManagerThatLeadsAlone) {

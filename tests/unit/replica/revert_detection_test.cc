@@ -51,6 +51,16 @@ TEST_F(RevertDetectionTest, OldDiskWithoutAWitnessServesNoOldBytes) {
   EXPECT_KNOWN_BUG("KB7(a)", EXPECT_FALSE(has_initial_counter(result)));
 }
 
+TEST_F(RevertDetectionTest, ClientWithoutAManagerLinkStopsAnOldDisk) {
+  revert_update_without_manager();
+  world_.get_network().partition_hosts(client_process_.get_host_name(), get_manager().address);
+  start_machine(get_manager());
+  ASSERT_EQ(execute(counter_read_).status.code(), StatusCode::kDataLoss);
+  world_.run_for(10s);
+  const TransactionResult result = execute_on_second_client(counter_read_);
+  EXPECT_KNOWN_BUG("KB7(a)", EXPECT_FALSE(has_initial_counter(result)));
+}
+
 TEST_F(RevertDetectionTest, OldDiskServesNoOldBytesWhileItsWitnessIsDown) {
   start_cluster(1, 2);
   const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
