@@ -42,6 +42,7 @@ Seed numbers are omitted, because each change to the generator renumbers them.
 | 3 | A deposed primary won past a visible revert. | The model | Reverted copies counted beside a survivor that seemed complete, even if the managers had lost their state. | The same proof as for a sole survivor. |
 | 4 | `salvage` applied aborted updates, and did not list them. | 6 of 4,000 seeds, and none of the first 1,000 | A deposed primary's log ended in single-node commits, and every copy of the failure entry was gone. Only multi-node attempts were reported. | An incomplete node's commits after its last known persisted record are undecided. |
 | 5 | One stalled disk stopped a node for good. | One seed of a general search | The first fix of SIM7 required a majority of voters for a hand-over, but a voter that receives a copy reports to its primary as none. | See [SIM7](bugs/SIM7.md). |
+| 6 | A false data loss stopped an added node after the managers alone were reverted. | 4 of 2,000 seeds, minutes after the change that narrowed KB22 | A client proved a term whose failure entry only the clients still had, and the leader took the term for an abandoned one. | See [KB22](bugs/KB22.md). |
 
 156 cases on real processes compared 0.4.0 with the new rules. Each of three hosts kept running, restarted, was destroyed, or was empty or reverted.
 0.4.0 recovers from 12 in which a node now waits. In each, one disk is below its watermark, a second is faulty, and the third is not provably complete.
@@ -60,6 +61,8 @@ That is the evidence on which 0.4.0 silently loses an update if the third disk l
   | `complete_survivor` | 5 | 38 |
 
 - The liveness check expected a node of two replicas with one copy to need only half of its witnesses. The code rightly waits for all.
+- The salvage check demanded every durable update from before the oldest disk. One real run broke that: the old disk had the open vote, and the other participant had
+  committed and dropped the attempt since, which looks as if it had never voted. The report listed the update as undecided, and the check now allows exactly that.
 - The simulator reverted the managers only after it had seen the membership on the replicas' disks, which hid W20 by construction. It now trusts the
   confirmation, and 8 of 300 seeds fail without `synced_membership`.
 - The promise check's forced promotions almost never promoted the intended follower, in 0.4.0 too: the killed primary's proxy delivered the withheld records

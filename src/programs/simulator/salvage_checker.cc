@@ -8,13 +8,15 @@
 namespace minitx::simulator {
 namespace {
 
-bool is_listed(const Layout& layout, const SalvagePlan& plan, const Operation& operation) {
+const AttemptReport* find_attempt(const Layout& layout, const SalvagePlan& plan,
+                                  const Operation& operation) {
   const uint64_t offset = layout.get_offset({0, RegionKind::kReceipts, operation.id});
-  return std::ranges::any_of(plan.attempts, [&](const AttemptReport& attempt) {
+  const auto found = std::ranges::find_if(plan.attempts, [&](const AttemptReport& attempt) {
     return std::ranges::any_of(attempt.ranges, [&](const NodeRange& range) {
       return offset >= range.offset && offset - range.offset < range.length;
     });
   });
+  return found != plan.attempts.end() ? &*found : nullptr;
 }
 
 Status check_update_after_loss(const Layout& layout, const History& history,
@@ -36,11 +38,15 @@ Status check_update_after_loss(const Layout& layout, const History& history,
   const bool is_durable = operation.is_committed() && operation.is_durable;
   const bool has_all_sources = std::ranges::none_of(
       plan.nodes, [](const NodePlan& node) { return node.source_address.empty(); });
-  if (is_missing && is_durable && operation.result->durable && operation.result_time < copy_time &&
-      has_all_sources) {
+  const AttemptReport* attempt = find_attempt(layout, plan, operation);
+  // A participant that has dropped a commit looks like one that never voted.
+  const bool is_undecidable = attempt != nullptr && attempt->kind == AttemptDoubt::kUndecided &&
+                              !attempt->missing_node_ids.empty();
+  if (is_missing && !is_undecidable && is_durable && operation.result->durable &&
+      operation.result_time < copy_time && has_all_sources) {
     return report_operation("salvage_lacks_stored_update");
   }
-  if (is_listed(layout, plan, operation)) return {};
+  if (attempt != nullptr) return {};
   if (is_missing_on_complete_node && (is_durable || is_applied)) {
     return report_operation("salvage_omits_missing_update");
   }
