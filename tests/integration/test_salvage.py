@@ -100,13 +100,18 @@ def test_report_names_every_partial_update_of_an_old_survivor(start_cluster, all
     assert list_incomplete_nodes(report) == [1]
     assert "lacks persisted records" in report["nodes"][1]["problems"][0]
     whole_indexes, partial_indexes = classify_updates(target)
+
+    def list_reported_indexes(kind):
+        return {
+            min(each["offset"] for each in attempt["ranges"]) for attempt in report["attempts"]
+            if attempt["kind"] == kind and attempt["missing_node_ids"] == [1]
+        }
+
+    assert partial_indexes and partial_indexes == list_reported_indexes("partial")
+    # Votes make an update durable, so its other nodes may have crashed without a commit record.
+    reported_indexes = partial_indexes | list_reported_indexes("undecided")
     for index in set(load.durable_indexes) - whole_indexes:
-        assert list_participants(index) == [1] or index in partial_indexes
-    partial_attempts = [each for each in report["attempts"] if each["kind"] == "partial"]
-    assert partial_attempts and all(each["missing_node_ids"] == [1] for each in partial_attempts)
-    assert partial_indexes == {
-        min(each["offset"] for each in attempt["ranges"]) for attempt in partial_attempts
-    }
+        assert list_participants(index) == [1] or index in reported_indexes
 
 
 def test_running_server_is_refused(start_cluster):

@@ -38,11 +38,6 @@ std::map<AttemptId, Parts> collect_parts(std::span<const SurvivingLog> logs) {
   return attempts;
 }
 
-const Part* find_part(const Parts& parts, PartState state) {
-  const auto part = std::ranges::find(parts, state, &Part::state);
-  return part == parts.end() ? nullptr : &*part;
-}
-
 // Returns each participant's own vote. Precondition: every participant has a part.
 std::vector<VoteSummary> collect_votes(const Parts& parts) {
   std::vector<VoteSummary> votes;
