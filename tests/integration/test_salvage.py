@@ -137,6 +137,8 @@ def test_tombstones_stop_every_old_server_and_no_new_one(start_cluster):
         result = cluster.run(*server, check=False)
         assert result.returncode == 2 and "was salvaged" in result.stderr
     assert "was salvaged" in cluster.run("up", check=False).stderr
+    # `up` has started the proxy, which has no tombstone.
+    cluster.stop()
     assert describe_sources(directories) == sources
 
     cluster.cluster_file.unlink()
