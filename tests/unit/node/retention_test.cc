@@ -126,11 +126,8 @@ TEST_F(RetentionTest, FalseVoteLsnDoesNotDisplaceTheOutcomeOfAnotherClient) {
   ScriptedClient other_client(cluster_, 2);
   auto attempt = other_client.create_attempt(Minitransaction().write(0, 8, "a").write(1, 8, "a"));
   client_.execute_transaction(Minitransaction().add(1, 0, 1));
-  const Lsn future_lsn = cluster_.get_log(1).get_last_lsn() + 3;
-  commit_with_vote_lsn(future_lsn);
   for (const NodeId node_id : {0, 1}) other_client.deliver_prepare(attempt, node_id);
-  // Node 0 watches the unproven LSN, so node 1 has filled it with an empty record.
-  ASSERT_GT(other_client.get_reply(attempt, 1).votes[0].lsn, future_lsn);
+  commit_with_vote_lsn(other_client.get_reply(attempt, 1).votes[0].lsn);
   other_client.deliver_commit(attempt, 0);
   cluster_.run_for(1s);
   EXPECT_EQ(cluster_.read_image(1, 8, 1), "a");

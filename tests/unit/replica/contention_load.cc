@@ -13,6 +13,8 @@ constexpr uint64_t kBystanderOffset = kWordBytes;
 constexpr uint64_t kPrivateOffset = 4096;
 constexpr uint64_t kPrivateWordCount = 100'000;
 constexpr Duration kMaxNormalLatency = 20ms;
+// Without this limit, a second backlog of any length would count as a burst.
+constexpr Duration kMaxBurstDelay = 5ms;
 
 }  // namespace
 
@@ -181,7 +183,8 @@ void ContentionLoad::finish_operation(Worker& worker, bool is_committed) {
 void ContentionLoad::record_recovery_operation(const Worker& worker, WorldTime start_time) {
   const int64_t burst_count =
       has_drained_ ? recovery_finish_count_ - *worker.earlier_finish_count : 0;
-  if (world_.get_time() - start_time > kMaxNormalLatency + burst_count * options_.sync_latency) {
+  const auto burst_delay = std::min<Duration>(burst_count * options_.sync_latency, kMaxBurstDelay);
+  if (world_.get_time() - start_time > kMaxNormalLatency + burst_delay) {
     result_.recovery_time = std::max(result_.recovery_time, start_time - *end_time_);
   }
   has_drained_ |= ++recovery_finish_count_ == recovery_start_count_;
