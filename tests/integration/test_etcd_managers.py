@@ -264,6 +264,19 @@ def test_the_membership_survives_the_loss_of_etcds_keys(cluster, counter, hosts)
     assert "lists a replaced manager" in result.stderr
 
 
+def test_host_with_the_only_manager_and_one_of_two_replicas_is_replaced(
+    allocate_cluster, hosts, etcd_members
+):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:2], "--replicas", 2,
+                             "--manager-hosts", hosts[0], "--etcd", f"http://{hosts[1]}:7379")
+    cluster.run("exec", "write 0 0 kept", "write 1 0 kept")
+    cluster.wait_until_healthy()
+    cluster.stop("--host", hosts[0], "--kill")
+    cluster.run("replace", "--host", hosts[0], "--with", hosts[2])
+    cluster.wait_until_healthy()
+    cluster.run("exec", "compare 0 0 kept", "compare 1 0 kept", "write 0 0 new")
+
+
 def test_a_repeated_restore_is_refused_or_serves(start_cluster, allocate_cluster, hosts,
                                                  etcd_members):
     source, target = start_cluster(node_count=1, replica_count=1), allocate_cluster()

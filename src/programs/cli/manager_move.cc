@@ -58,9 +58,11 @@ Status check_manager_list(const ClusterConfig& config, const ReplicaSurvey& surv
 }
 
 // Fails unless a majority of each node `approves`. No planned node has served, so none is needed.
-Status check_node_majorities(const ClusterConfig& config, const Membership& membership,
-                             std::string_view problem,
-                             absl::FunctionRef<bool(const std::string& address)> approves) {
+// On etcd half of a node suffices: that fences the old list, and etcd orders the leaders of two
+// concurrent moves.
+Status check_node_quorums(const ClusterConfig& config, const Membership& membership,
+                          std::string_view problem,
+                          absl::FunctionRef<bool(const std::string& address)> approves) {
   for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
     if (node_id >= membership.nodes.size() &&
         node_id < membership.nodes.size() + membership.planned_nodes.size()) {
@@ -68,12 +70,15 @@ Status check_node_majorities(const ClusterConfig& config, const Membership& memb
     }
     const std::vector<ReplicaConfig>& replicas = config.nodes[node_id].replicas;
     const size_t answer_count = std::ranges::count_if(replicas, approves, &ReplicaConfig::address);
-    if (is_majority(answer_count, replicas.size())) continue;
+    const size_t required_count = config.etcd_endpoints.empty()
+                                      ? get_majority_count(replicas.size())
+                                      : get_blocking_count(replicas.size());
+    if (answer_count >= required_count) continue;
     return make_error(StatusCode::kFailedPrecondition,
                       "{}: node_id={} answer_count={} required_count={}; start or repair them, and "
                       "repeat this command. If their disks are destroyed, use `minitx resume` or, "
                       "without a leading manager, `minitx salvage`",
-                      problem, node_id, answer_count, get_majority_count(replicas.size()));
+                      problem, node_id, answer_count, required_count);
   }
   return {};
 }
@@ -126,7 +131,7 @@ Status check_move(const ClusterConfig& config, const ManagerList& list,
     MINITX_RETURN_IF_ERROR(check_former_managers(list, survey.membership));
   }
   MINITX_RETURN_IF_ERROR(check_manager_list(config, survey));
-  return check_node_majorities(
+  return check_node_quorums(
       config, survey.membership, "too few replicas answer to move a manager",
       [&](const std::string& address) { return survey.managers_by_replica.contains(address); });
 }
@@ -142,7 +147,7 @@ StatusOr<size_t> request_approval(AdministrationClient& client, const ManagerLis
     auto answers = client.announce_managers(request);
     const size_t missing_count = std::erase_if(
         answers, [](const auto& answer) { return answer.second.role == ReplicaRole::kDown; });
-    const Status status = check_node_majorities(
+    const Status status = check_node_quorums(
         config, survey.membership, "too few replicas have stored the move of the manager",
         [&](const std::string& address) { return answers.contains(address); });
     if (status.ok()) return missing_count;
