@@ -37,6 +37,11 @@ A procedure that writes to one more disk, or refuses, makes the runs differ.
 - An emptied manager took the planned nodes of its file for members, which brought LOCK3 back. Its first membership now takes the plan from the confirming replica.
 - The command took the membership with the highest version from the replicas. Two sole replicas that had each recorded their own move have equal versions, so it now merges them.
 - A directory stored its address at any start. That of a canceled plan was then foreign to the next plan. It now stores the address only with a membership.
+- `--cancel` left no record, so a canceled node in an outdated file looked like a joined node that a reverted manager lacks. Every restart waited for it, and an
+  emptied manager made it a permanent member. The canceled addresses are now former addresses.
+- An emptied manager took the plan from the last confirming replica, which may have missed it. It now uses the highest version among the answers.
+- The allowance of `HotWordOverloadTest`, described below, at first had no limit, so it also excused a second backlog. It is now at most 5 ms.
+- A move on etcd also needed a majority, so the loss of a host with the only manager and one of two replicas needed a salvage. 0.4.0 recovered from that without an override. Half now suffices on etcd.
 - 10 of 600 simulator seeds hung: the simulated operator repeated a `replace` that now needs a `resume` first.
 - The further start-up messages shifted the random numbers of `HotWordOverloadTest`, which then measured 1.46 s in place of 0.46 s. The guess of a 1 s timer was wrong.
   The fixed arrival sequence has a burst at 1.46 s that takes 18 to 23 ms, against a limit of 20 ms; 0.4.0 fails for 8 of 25 neighboring sync latencies.

@@ -81,3 +81,21 @@ def test_planned_nodes_are_canceled(start_cluster):
     cluster.run("add-nodes", "--nodes", 1)
     cluster.run("write", 1, 0, "x", "--timeout", "60s")
     assert len(cluster.get_status()["nodes"]) == 2
+
+
+def test_file_with_a_canceled_node_stops_nothing(allocate_cluster):
+    hosts = reserve_hosts()
+    cluster = start_on_hosts(allocate_cluster(), hosts)
+    cluster.run("write", 0, 0, "kept")
+    cluster.run("add-nodes", "--nodes", 1, "--hosts", ",".join(reserve_hosts()), "--no-start")
+    outdated_text = cluster.cluster_file.read_text()
+    cluster.run("add-nodes", "--cancel")
+    cluster.stop("--kill")
+    cluster.cluster_file.write_text(outdated_text)
+    assert len(cluster.run_json("salvage", "--dry-run")["nodes"]) == 2
+    for host in hosts:
+        cluster.start("--host", host)
+    cluster.run("exec", "compare 0 0 kept", "write 1 0 x", "--timeout", "60s")
+    cluster.run("config", "--update")
+    assert len(tomllib.loads(cluster.cluster_file.read_text())["nodes"]) == 2
+    cluster.wait_until_healthy()

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "config/cluster_file.h"
+#include "control/former_addresses.h"
 #include "control/quorum.h"
 #include "manager/membership_changes.h"
 #include "runtime/tcp_network.h"
@@ -352,7 +353,9 @@ void AdministrationClient::adopt_node(NodeId node_id, NodeConfig& node) {
 }
 
 // Keeps the further nodes of the file: a reverted manager learns of them when their replicas start.
+// Canceled nodes are the exception.
 void AdministrationClient::adopt_membership(Membership& membership) {
+  config_.nodes.resize(count_uncanceled_nodes(config_.nodes, membership));
   for (NodeId node_id = 0; node_id < membership.nodes.size(); ++node_id) {
     adopt_node(node_id, membership.nodes[node_id]);
   }

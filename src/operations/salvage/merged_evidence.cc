@@ -1,6 +1,7 @@
 #include "salvage/merged_evidence.h"
 
 #include "base/errors.h"
+#include "control/former_addresses.h"
 #include "control/quorum.h"
 #include "manager/membership_changes.h"
 #include "protocol/data_loss.h"
@@ -43,7 +44,7 @@ Status merge_nodes(const ClusterConfig& config, MergedEvidence& merged) {
     }
   }
   for (const NodeConfig& node : membership.nodes) merged.nodes.push_back({node});
-  size_t node_count = config.nodes.size();
+  size_t node_count = count_uncanceled_nodes(config.nodes, membership);
   // cluster.toml also lists the planned nodes, which have no data.
   if (!membership.planned_nodes.empty() && !has_records_beyond(membership.nodes.size(), merged)) {
     node_count = membership.nodes.size();

@@ -60,6 +60,31 @@ bool is_former_manager(const Membership& membership, const std::string& address)
   return std::ranges::count(get_former_managers(membership), address) != 0;
 }
 
+void cancel_plan(Membership& membership) {
+  Replacement canceled{kCanceledNodeId};
+  for (const NodeConfig& node : std::exchange(membership.planned_nodes, {})) {
+    for (const ReplicaConfig& replica : node.replicas) {
+      canceled.former_addresses.push_back(replica.address);
+    }
+  }
+  merge_replacement(canceled, membership);
+}
+
+bool is_canceled_address(const Membership& membership, const std::string& address) {
+  const auto canceled =
+      std::ranges::find(membership.replacements, kCanceledNodeId, &Replacement::node_id);
+  return canceled != membership.replacements.end() &&
+         std::ranges::binary_search(canceled->former_addresses, address);
+}
+
+size_t count_uncanceled_nodes(std::span<const NodeConfig> file_nodes,
+                              const Membership& membership) {
+  const auto is_canceled = [&](const NodeConfig& node) {
+    return !node.replicas.empty() && is_canceled_address(membership, node.replicas.front().address);
+  };
+  return std::ranges::find_if(file_nodes, is_canceled) - file_nodes.begin();
+}
+
 Status check_unused_address(const std::string& address, const Membership& membership) {
   if (has_replica(membership.nodes, address) || has_replica(membership.planned_nodes, address)) {
     return make_error(StatusCode::kInvalidArgument,
@@ -74,8 +99,8 @@ Status check_unused_address(const std::string& address, const Membership& member
   for (const Replacement& replacement : membership.replacements) {
     if (std::ranges::count(replacement.former_addresses, address) == 0) continue;
     return make_error(StatusCode::kInvalidArgument,
-                      "the address of a replaced process cannot be used again: address={}",
-                      address);
+                      "the address of a {} process cannot be used again: address={}",
+                      replacement.node_id == kCanceledNodeId ? "canceled" : "replaced", address);
   }
   return {};
 }

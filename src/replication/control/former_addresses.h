@@ -12,6 +12,8 @@ namespace minitx {
 
 // The Replacement with this node id has the former addresses of all managers.
 inline constexpr NodeId kManagerNodeId = ~NodeId{0};
+// Likewise for the replicas of all canceled nodes.
+inline constexpr NodeId kCanceledNodeId = kManagerNodeId - 1;
 
 // Returns a Replacement without addresses if the replica has never moved.
 Replacement get_replacement(const Membership& membership, NodeId node_id, uint32_t replica_index);
@@ -23,6 +25,14 @@ void move_replica(NodeId node_id, uint32_t replica_index, ReplicaConfig destinat
 
 std::span<const std::string> get_former_managers(const Membership& membership);
 bool is_former_manager(const Membership& membership, const std::string& address);
+
+// Removes the planned nodes. Their addresses become former ones, which distinguishes them in an
+// outdated cluster.toml from nodes that have joined and that a reverted manager lacks.
+void cancel_plan(Membership& membership);
+// Returns whether `address` was that of a replica of a canceled node.
+bool is_canceled_address(const Membership& membership, const std::string& address);
+// Returns the number of `file_nodes` that precede the first canceled one.
+size_t count_uncanceled_nodes(std::span<const NodeConfig> file_nodes, const Membership& membership);
 
 // Fails if a present, planned or former replica or manager has `address`.
 Status check_unused_address(const std::string& address, const Membership& membership);

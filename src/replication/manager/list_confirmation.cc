@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "control/former_addresses.h"
 #include "control/quorum.h"
 
 namespace minitx {
@@ -53,6 +54,7 @@ void ListConfirmation::record_answer(NodeId node_id, const std::string& replica_
   const std::vector<ReplicaConfig>& replicas = membership.nodes[node_id].replicas;
   const auto replica = std::ranges::find(replicas, replica_address, &ReplicaConfig::address);
   if (replica == replicas.end()) return;
+  if (membership.version >= latest_membership_.version) latest_membership_ = membership;
   ManagerList list = get_manager_list(membership);
   const bool is_stored = !list.addresses.empty();
   if (!is_stored) list.addresses = answer.manager_addresses;
@@ -85,11 +87,13 @@ void ListConfirmation::confirm_list(const ManagerList& list, const Membership& r
       file_list.addresses == list.addresses) {
     set_manager_list(file_list, membership);
   }
-  if (!replica_membership.planned_nodes.empty()) {
-    membership.nodes.resize(std::min(membership.nodes.size(), replica_membership.nodes.size()));
+  merge_replacement(get_replacement(latest_membership_, kCanceledNodeId, 0), membership);
+  membership.nodes.resize(count_uncanceled_nodes(membership.nodes, membership));
+  if (!latest_membership_.planned_nodes.empty()) {
+    membership.nodes.resize(std::min(membership.nodes.size(), latest_membership_.nodes.size()));
   }
-  if (membership.nodes.size() == replica_membership.nodes.size()) {
-    membership.planned_nodes = replica_membership.planned_nodes;
+  if (membership.nodes.size() == latest_membership_.nodes.size()) {
+    membership.planned_nodes = latest_membership_.planned_nodes;
   }
   initial_membership_ = std::move(membership);
   votes_.clear();

@@ -28,7 +28,7 @@ class ListConfirmation {
                      const ReplicaMembership& answer);
   // Returns the first membership of the manager's state, once the replicas of some node have
   // confirmed a list that includes the manager. It has that list, and the nodes of cluster.toml
-  // that are not merely planned.
+  // that are neither merely planned nor canceled.
   const std::optional<Membership>& get_initial_membership() const { return initial_membership_; }
   void clear_answers();
 
@@ -49,6 +49,8 @@ class ListConfirmation {
   std::deque<MessageChannel> channels_;
   // By node id and replica index.
   std::map<NodeId, std::map<size_t, Vote>> votes_;
+  // The highest version among the answers. A single replica may have missed a plan.
+  Membership latest_membership_;
   std::optional<Membership> initial_membership_;
 };
 

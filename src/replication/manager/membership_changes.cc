@@ -77,6 +77,7 @@ void merge_planned_nodes(const Membership& later, Membership& merged) {
   const size_t added_count =
       std::min(merged.nodes.size() - later.nodes.size(), later.planned_nodes.size());
   merged.planned_nodes.assign(later.planned_nodes.begin() + added_count, later.planned_nodes.end());
+  merged.planned_nodes.resize(count_uncanceled_nodes(merged.planned_nodes, merged));
   if (!check_membership(merged).ok()) merged.planned_nodes.clear();
 }
 
@@ -116,6 +117,7 @@ StatusOr<Membership> merge_memberships(const Membership& own, const Membership& 
     }
   }
   merge_managers(own, other, merged);
+  merge_replacement(get_replacement(other, kCanceledNodeId, 0), merged);
   merge_planned_nodes(other.version > own.version ? other : own, merged);
   MINITX_RETURN_IF_ERROR(check_membership(merged));
   const auto get_min_version = [&](const Membership& source) {
@@ -173,6 +175,7 @@ Status change_membership(const AddNodes& request, Membership& membership) {
       MINITX_RETURN_IF_ERROR(check_unused_address(replica.address, membership));
     }
   }
+  if (request.nodes.empty()) cancel_plan(membership);
   membership.planned_nodes = request.nodes;
   return check_membership(membership);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/former_addresses.h"
 #include "control/quorum.h"
 
 namespace minitx {
@@ -27,6 +28,7 @@ void WitnessRegistry::set_managers(Consensus* consensus, const ClusterConfig& co
     nodes_.emplace_back();
     update_node(node_id, config.nodes[node_id]);
   }
+  update_nodes();
 }
 
 void WitnessRegistry::add_node(NodeId node_id, bool is_inherited) {
@@ -37,8 +39,14 @@ void WitnessRegistry::add_node(NodeId node_id, bool is_inherited) {
 }
 
 void WitnessRegistry::update_nodes() {
-  for (NodeId node_id = 0; node_id < is_inherited_.size(); ++node_id) {
-    update_node(node_id, keeper_.get_stored_state().membership.nodes[node_id]);
+  const Membership& membership = keeper_.get_stored_state().membership;
+  for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
+    if (node_id < is_inherited_.size()) {
+      update_node(node_id, membership.nodes[node_id]);
+    } else if (is_canceled_address(membership, nodes_[node_id].replicas.front().address)) {
+      // Only an outdated cluster.toml lists this node and the later ones.
+      nodes_.resize(node_id);
+    }
   }
 }
 

@@ -139,6 +139,35 @@ TEST_P(LostStoreTest, RestartDoesNotWaitForAPlannedNodeThatTheFileLists) {
   increment_counter(1);
 }
 
+TEST_P(LostStoreTest, RestartDoesNotWaitForACanceledNodeThatTheFileLists) {
+  const SimulatedDisk::Snapshot disk_before_plan = get_manager().disk.take_snapshot();
+  plan_node();
+  ASSERT_EQ(execute_request(AddNodes{1}).message(), "");
+  for (const auto& snapshot :
+       {get_manager().disk.take_snapshot(), disk_before_plan, SimulatedDisk::Snapshot{}}) {
+    restart_all_with_manager_disk(snapshot);
+    EXPECT_EQ(get_node_count(), 1);
+    ASSERT_TRUE(get_node_status().is_available) << get_node_status().wait_reason;
+    EXPECT_EQ(read_counter(), 1);
+  }
+  EXPECT_THAT(execute_request(AddNodes{1, {config_.nodes[1]}}).message(),
+              testing::HasSubstr("canceled process cannot be used again"));
+}
+
+TEST_P(LostStoreTest, ReplicaThatMissedThePlanMakesNoPlannedNodeAMember) {
+  get_replica(2).kill();
+  plan_node();
+  for (TestMachine* machine : {&get_manager(), &get_replica(0), &get_replica(1)}) machine->kill();
+  get_manager().disk.restore_snapshot({});
+  start_machine(get_manager());
+  for (const size_t index : {0, 2, 1}) {
+    start_machine(get_replica(index));
+    world_.run_for(5s);
+  }
+  ASSERT_EQ(get_node_count(), 1);
+  EXPECT_EQ(read_counter(), 1);
+}
+
 TEST_P(LostStoreTest, AddressOfAnAddedManagerStaysReserved) {
   ASSERT_EQ(execute_request(AddManagers{{"manager:1", "second:1", "third:1"}}).message(), "");
   const auto expect_refusals = [&] {
