@@ -4,7 +4,6 @@ import itertools
 import random
 import shutil
 import subprocess
-import threading
 
 import minitx
 import pytest
@@ -15,6 +14,7 @@ from salvaged_clusters import (
     start_from_backup,
 )
 from test_old_disks import is_synced
+from threaded_workload import ThreadedWorkload
 
 NODE_COUNT = 3
 MAX_UPDATE_COUNT = 1 << 20
@@ -26,31 +26,16 @@ def list_participants(index):
     return [node_id for node_id in range(NODE_COUNT) if (index % 7 + 1) >> node_id & 1]
 
 
-class MarkingLoad:
+class MarkingLoad(ThreadedWorkload):
     """Update N sets byte N and adds 1 to a counter on each of its one to three nodes."""
 
     def __init__(self, cluster):
-        self.client = minitx.connect(cluster.cluster_file)
+        super().__init__(cluster, writer_count=12)
         self.update_indexes = itertools.count()
         self.durable_indexes = []
-        self.is_stopping = False
-        self.threads = [
-            threading.Thread(target=self.run_session, args=(ack,))
-            for ack in ["durable", "early"] * 6
-        ]
 
-    def __enter__(self):
-        for thread in self.threads:
-            thread.start()
-        return self
-
-    def __exit__(self, *exception):
-        self.is_stopping = True
-        for thread in self.threads:
-            thread.join()
-        self.client.close()
-
-    def run_session(self, ack):
+    def run_writer(self, writer_index):
+        ack = "early" if writer_index % 2 else "durable"
         session = self.client.create_session()
         while not self.is_stopping and (index := next(self.update_indexes)) < MAX_UPDATE_COUNT:
             transaction = minitx.Minitransaction()
@@ -115,13 +100,18 @@ def test_report_names_every_partial_update_of_an_old_survivor(start_cluster, all
     assert list_incomplete_nodes(report) == [1]
     assert "lacks persisted records" in report["nodes"][1]["problems"][0]
     whole_indexes, partial_indexes = classify_updates(target)
+
+    def list_reported_indexes(kind):
+        return {
+            min(each["offset"] for each in attempt["ranges"]) for attempt in report["attempts"]
+            if attempt["kind"] == kind and attempt["missing_node_ids"] == [1]
+        }
+
+    assert partial_indexes and partial_indexes == list_reported_indexes("partial")
+    # Votes make an update durable, so its other nodes may have crashed without a commit record.
+    reported_indexes = partial_indexes | list_reported_indexes("undecided")
     for index in set(load.durable_indexes) - whole_indexes:
-        assert list_participants(index) == [1] or index in partial_indexes
-    partial_attempts = [each for each in report["attempts"] if each["kind"] == "partial"]
-    assert partial_attempts and all(each["missing_node_ids"] == [1] for each in partial_attempts)
-    assert partial_indexes == {
-        min(each["offset"] for each in attempt["ranges"]) for attempt in partial_attempts
-    }
+        assert list_participants(index) == [1] or index in reported_indexes
 
 
 def test_running_server_is_refused(start_cluster):
@@ -147,6 +137,8 @@ def test_tombstones_stop_every_old_server_and_no_new_one(start_cluster):
         result = cluster.run(*server, check=False)
         assert result.returncode == 2 and "was salvaged" in result.stderr
     assert "was salvaged" in cluster.run("up", check=False).stderr
+    # `up` has started the proxy, which has no tombstone.
+    cluster.stop()
     assert describe_sources(directories) == sources
 
     cluster.cluster_file.unlink()
@@ -184,6 +176,32 @@ def test_directory_of_another_cluster_is_no_copy(start_cluster, allocate_cluster
     assert report["is_lossless"]
     assert sum("is foreign" in source["problem"] for source in report["sources"]) == 1
     assert read_bytes(target, 0, 0, 7) == b"own\0\0\0\0"
+
+
+def test_clone_of_the_survivor_proves_nothing(start_cluster):
+    cluster = start_cluster(node_count=1)
+    membership_path = cluster.directory / "node-0-0" / "membership.1"
+    wait_until(membership_path.exists, "the address in the directory")
+    cluster.stop("--kill", "--manager", 0)
+    cluster.stop("--kill")
+    for index in (1, 2):
+        shutil.rmtree(cluster.directory / f"node-0-{index}")
+        shutil.copytree(cluster.directory / "node-0-0", cluster.directory / f"node-0-{index}")
+    report = cluster.run_json("salvage", "--dry-run")
+    assert list_incomplete_nodes(report) == [0]
+    assert sum("another address" in source["problem"] for source in report["sources"]) == 2
+
+
+def test_stored_membership_overrides_the_cluster_file(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    old_text = cluster.cluster_file.read_text()
+    cluster.run("add-nodes", "--nodes", 1)
+    cluster.run("add-nodes", "--nodes", 1, "--no-start")
+    cluster.stop()
+    report = cluster.run_json("salvage", "--dry-run")
+    assert report["is_lossless"] and len(report["nodes"]) == 2
+    cluster.cluster_file.write_text(old_text)
+    assert "latest cluster.toml" in cluster.run("salvage", "--dry-run", check=False).stderr
 
 
 def invert_byte(path, offset):
@@ -302,10 +320,12 @@ def test_hosts_salvage_their_shares(allocate_cluster):
     target = allocate_cluster()
     run_minitx("init", "--for-restore", "--dir", target.directory, "--nodes", 2,
                "--data-root", target.directory / "data", "--hosts", ",".join(new_hosts))
-    for host in new_hosts:
+    # The third replica of each node catches up after the start.
+    for host in new_hosts[:2]:
         target.run("restore", "--from", backup_directory, "--host", host)
     target.start()
     target.run("exec", "compare 0 0 first", "compare 1 0 other", "write 0 0 later")
+    target.wait_until_healthy()
 
 
 def test_steps_refuse_a_source_that_has_served_since_its_summary(start_cluster):

@@ -16,6 +16,9 @@
 namespace minitx::cli {
 namespace {
 
+// A sync on a busy disk can outlast the timeout of one announcement.
+constexpr int kMaxAnnouncementCount = 5;
+
 bool is_listed(const std::vector<ManagerConfig>& managers, const std::string& address) {
   return std::ranges::any_of(managers, [&](const ManagerConfig& manager) {
     return manager.address == address || std::ranges::count(manager.former_addresses, address) != 0;
@@ -55,9 +58,11 @@ Status check_manager_list(const ClusterConfig& config, const ReplicaSurvey& surv
 }
 
 // Fails unless a majority of each node `approves`. No planned node has served, so none is needed.
-Status check_node_majorities(const ClusterConfig& config, const Membership& membership,
-                             std::string_view problem,
-                             absl::FunctionRef<bool(const std::string& address)> approves) {
+// On etcd half of a node suffices: that fences the old list, and etcd orders the leaders of two
+// concurrent moves.
+Status check_node_quorums(const ClusterConfig& config, const Membership& membership,
+                          std::string_view problem,
+                          absl::FunctionRef<bool(const std::string& address)> approves) {
   for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
     if (node_id >= membership.nodes.size() &&
         node_id < membership.nodes.size() + membership.planned_nodes.size()) {
@@ -65,12 +70,15 @@ Status check_node_majorities(const ClusterConfig& config, const Membership& memb
     }
     const std::vector<ReplicaConfig>& replicas = config.nodes[node_id].replicas;
     const size_t answer_count = std::ranges::count_if(replicas, approves, &ReplicaConfig::address);
-    if (is_majority(answer_count, replicas.size())) continue;
+    const size_t required_count = config.etcd_endpoints.empty()
+                                      ? get_majority_count(replicas.size())
+                                      : get_blocking_count(replicas.size());
+    if (answer_count >= required_count) continue;
     return make_error(StatusCode::kFailedPrecondition,
                       "{}: node_id={} answer_count={} required_count={}; start or repair them, and "
                       "repeat this command. If their disks are destroyed, use `minitx resume` or, "
                       "without a leading manager, `minitx salvage`",
-                      problem, node_id, answer_count, get_majority_count(replicas.size()));
+                      problem, node_id, answer_count, required_count);
   }
   return {};
 }
@@ -123,7 +131,7 @@ Status check_move(const ClusterConfig& config, const ManagerList& list,
     MINITX_RETURN_IF_ERROR(check_former_managers(list, survey.membership));
   }
   MINITX_RETURN_IF_ERROR(check_manager_list(config, survey));
-  return check_node_majorities(
+  return check_node_quorums(
       config, survey.membership, "too few replicas answer to move a manager",
       [&](const std::string& address) { return survey.managers_by_replica.contains(address); });
 }
@@ -133,14 +141,18 @@ StatusOr<size_t> request_approval(AdministrationClient& client, const ManagerLis
                                   const ReplicaSurvey& survey) {
   const ClusterConfig& config = client.get_config();
   if (config.etcd_endpoints.empty()) MINITX_RETURN_IF_ERROR(request_consensus(client, list));
-  auto answers =
-      client.announce_managers({list.addresses, list.former_addresses, survey.membership});
-  const size_t missing_count = std::erase_if(
-      answers, [](const auto& answer) { return answer.second.role == ReplicaRole::kDown; });
-  MINITX_RETURN_IF_ERROR(check_node_majorities(
-      config, survey.membership, "too few replicas have stored the move of the manager",
-      [&](const std::string& address) { return answers.contains(address); }));
-  return missing_count;
+  SetManagers request{list.addresses, list.former_addresses};
+  if (survey.has_replica_without_membership) request.default_membership = survey.membership;
+  for (int attempt_count = 1;; ++attempt_count) {
+    auto answers = client.announce_managers(request);
+    const size_t missing_count = std::erase_if(
+        answers, [](const auto& answer) { return answer.second.role == ReplicaRole::kDown; });
+    const Status status = check_node_quorums(
+        config, survey.membership, "too few replicas have stored the move of the manager",
+        [&](const std::string& address) { return answers.contains(address); });
+    if (status.ok()) return missing_count;
+    if (attempt_count == kMaxAnnouncementCount) return status;
+  }
 }
 
 }  // namespace
