@@ -17,6 +17,7 @@ from pathlib import Path
 
 import pytest
 from local_cluster import MINITX, wait_until
+from system_calls import get_error_number
 
 requires_fuse = pytest.mark.skipif(
     not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="no access to /dev/fuse"
@@ -228,6 +229,14 @@ def retry_after_timeout(function, *arguments):
 
     wait_until(try_call, f"the success of function={function.__name__}")
     return results[0]
+
+
+def repeat_after_estale(function, *arguments):
+    """An update that gives ESTALE has changed nothing, and has corrected the kernel's size."""
+    error_number = get_error_number(function, *arguments)
+    assert error_number in [0, errno.ESTALE]
+    if error_number:
+        function(*arguments)
 
 
 def make_directory_on_node(path, node_id):

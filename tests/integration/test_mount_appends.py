@@ -24,6 +24,7 @@ from mounts import (
     mount_twice,
     open_descriptor,
     pause_process,
+    repeat_after_estale,
     repeat_in_background,
     requires_fuse,
     start_script,
@@ -49,14 +50,6 @@ def descriptors(file_paths):
     with open_descriptor(file_paths[0], os.O_RDWR) as left:
         with open_descriptor(file_paths[1], os.O_RDWR) as right:
             yield left, right
-
-
-def repeat_after_estale(function, *arguments):
-    """A write that gives ESTALE has changed nothing, and has corrected the kernel's size."""
-    error_number = get_error_number(function, *arguments)
-    assert error_number in [0, errno.ESTALE]
-    if error_number:
-        function(*arguments)
 
 
 def race_with_append(cluster, directory, write, mount=mount_file_system):
@@ -457,6 +450,15 @@ def test_an_asynchronous_write_from_a_bad_address_truncates_no_record(file_paths
     """The kernel sends only the truncation that follows the failure."""
     left, right = file_paths
     with open_descriptor(left, os.O_WRONLY | os.O_APPEND | flags) as descriptor:
+
+        def fail_write(_):
+            assert run_aio_request(descriptor, True, 0, mmap.PAGESIZE, 0, 0) == -errno.EFAULT
+
         right.write_bytes(b"record")
-        assert run_aio_request(descriptor, True, 0, mmap.PAGESIZE, 0, 0) == -errno.EFAULT
-    assert right.read_bytes() == b"record"
+        fail_write(0)
+        assert right.read_bytes() == b"record"
+        with repeat_in_background(fail_write), repeat_in_background(lambda _: left.stat()):
+            with open(right, "ab", buffering=0) as appender:
+                for _ in range(500):
+                    appender.write(b"record")
+    assert right.read_bytes() == b"record" * 501

@@ -6,7 +6,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from known_bugs import expect_known_bug
-from mounts import open_descriptor, repeat_in_background, requires_fuse, with_mount_modes
+from mounts import (
+    open_descriptor,
+    repeat_after_estale,
+    repeat_in_background,
+    requires_fuse,
+    with_mount_modes,
+)
 from system_calls import READ_FUNCTIONS, read_with_splice, write_with_splice
 
 pytestmark = requires_fuse
@@ -118,7 +124,7 @@ def test_an_open_descriptor_follows_the_size_of_another_mount(mount_points):
         os.pwrite(descriptor, b"c", 50)
         assert right.read_bytes() == os.pread(descriptor, 200, 0) == b"b" * 50 + b"c" + b"b" * 49
         right.write_bytes(b"d" * 200)
-        os.ftruncate(descriptor, 100)
+        repeat_after_estale(os.ftruncate, descriptor, 100)
         assert right.read_bytes() == b"d" * 100
 
 
