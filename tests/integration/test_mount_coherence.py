@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,6 +12,7 @@ from mounts import (
     repeat_after_estale,
     repeat_in_background,
     requires_fuse,
+    start_script,
     with_mount_modes,
 )
 from system_calls import READ_FUNCTIONS, read_with_splice, write_with_splice
@@ -164,3 +166,32 @@ def test_a_read_at_the_kernel_size_sees_an_append_at_once(file_paths, read):
     # The result also depends on the kernel's version.
     with expect_known_bug("POLL1", is_race=True):
         assert results == [b"x"] * 20
+
+
+def test_a_starved_cached_read_that_races_an_append_returns_no_zeros(file_paths):
+    """The mount gives a reader 20 ms to get from the last page to the size."""
+    script = """
+        import os, sys
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+        print("started")
+        while not sys.argv[1]:
+            pass
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+        os.nice(10)
+        while 0 not in os.pread(descriptor, 4096, 0):
+            pass
+        print("zeros")
+    """
+    left, right = file_paths
+    with open(right, "ab", buffering=0) as appender, contextlib.ExitStack() as stack:
+        right.chmod(0o444)
+        processes = [stack.enter_context(start_script(script, path)) for path in ["", left] * 4]
+        assert {process.stdout.readline() for process in processes} == {"started\n"}
+        for _ in range(100):
+            appender.write(b"x")
+            outputs = select.select([process.stdout for process in processes], [], [], 0.05)[0]
+        results = {output.readline() for output in outputs}
+    assert results <= {"zeros\n"}
+    with expect_known_bug("PAD1", is_race=True):
+        assert not results

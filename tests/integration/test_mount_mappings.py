@@ -5,8 +5,11 @@ import errno
 import fcntl
 import mmap
 import os
+import resource
+from pathlib import Path
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     MOUNT_MODES,
@@ -18,6 +21,7 @@ from mounts import (
     pause_process,
     repeat_in_background,
     requires_fuse,
+    start_script,
     with_mount_modes,
 )
 from system_calls import get_error_number, map_for_reading, map_privately
@@ -199,3 +203,35 @@ def test_a_private_mapping_can_be_the_buffer_of_calls_on_its_own_file(file_paths
                 assert os.preadv(file.fileno(), [memory], 5) == len(data)
                 is_equal = memory[:] == data[5:] + data[:5]
                 assert is_equal
+
+
+def test_a_mount_that_cannot_start_a_thread_refreshes_a_mapping(single_node, tmp_path):
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(single_node, left) as mount, mount_file_system(single_node, right):
+        (left / "file").write_bytes(b"old")
+        script = """
+            import mmap, os, sys, time
+            memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0, mmap.MAP_PRIVATE)
+            print(memory[:].decode())
+            while memory[:] != b"new":
+                time.sleep(0.01)
+        """
+        with start_script(script, left / "file") as process, open(right / "file", "r+b", 0) as file:
+            assert process.stdout.readline() == "old\n"
+            page_count = int(Path(f"/proc/{mount.pid}/statm").read_text().split()[0])
+            # The stack of a thread needs more than the remaining 1 MiB.
+            limit = page_count * resource.getpagesize() + (1 << 20)
+            resource.prlimit(mount.pid, resource.RLIMIT_AS, (limit, resource.RLIM_INFINITY))
+            file.write(b"new")
+            assert process.wait(timeout=60) == 0
+
+
+@with_each_mapping
+def test_an_idle_mapping_shows_a_change_at_once(mapped_file):
+    load_bytes, _, other = mapped_file
+    values, results = [bytes([index]) for index in range(ROUND_COUNT)], []
+    for value in values:
+        os.pwrite(other, value, 1)
+        results.append(load_bytes(1, 1))
+    with expect_known_bug("POLL1", is_race=True):
+        assert results == values

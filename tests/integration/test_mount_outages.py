@@ -328,3 +328,22 @@ def test_a_timed_out_write_overwrites_no_later_write_of_another_mount(single_nod
     assert values <= {b"one", b"two"}
     with expect_known_bug("OPEN4", is_race=True):
         assert values == {b"two"}
+
+
+def test_a_timed_out_write_blocks_no_later_lock_on_another_node(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    root = tmp_path / "mount"
+    with mount_file_system(cluster, root):
+        (root / "lock").touch()
+        path = make_directory_on_node(root / "directory", 1) / "file"
+    with (
+        mount_file_system(cluster, root, "--timeout", "10s", "--client-timeout", "100s"),
+        open(path, "wb", buffering=0) as file,
+        open(root / "lock", "rb") as lock,
+    ):
+        file.write(b"old")
+        with pause_process(cluster.get_primary(1)["pid"]):
+            assert_io_error(os.pwrite, file.fileno(), b"new", 0)
+            for operation in [fcntl.LOCK_EX, fcntl.LOCK_UN]:
+                retry_after_timeout(fcntl.flock, lock, operation)
+        assert retry_after_timeout(path.read_bytes) in [b"old", b"new"]

@@ -247,3 +247,10 @@ def test_a_reader_that_sees_a_truncation_changes_no_attribute(mount_points):
         assert os.pread(descriptor, 4, 0) == b"d" and os.lseek(descriptor, 0, os.SEEK_END) == 1
         for status in [os.fstat(descriptor), right.stat()]:
             assert (status.st_mode, status.st_ctime_ns) == (expected.st_mode, expected.st_ctime_ns)
+
+
+def test_a_write_by_another_user_clears_the_set_id_bits(mount_points):
+    left, right = mount_points
+    (left / "file").chmod(0o6777)
+    run_program("setpriv", "--reuid=65534", "sh", "-c", "echo data >> file", directory=left)
+    assert stat.S_IMODE((right / "file").stat().st_mode) == 0o777
