@@ -40,7 +40,8 @@ Task<bool> free_gap_blocks(Transaction& transaction, InodeId id) {
   transaction.omit_fence();
   transaction.get_volume().cache.erase(get_inode_address(id));
   const Inode inode = co_await load_inode(transaction, id);
-  if (inode.reference_count > 0) co_return true;
+  if (inode.reference_count > 0 || inode.pointers.back() == 0) co_return true;
+  transaction.get_volume().cache.erase(inode.pointers.back());
   const uint64_t data_end_index = co_await find_data_end_index(transaction, inode);
   if (data_end_index != kFirstGapMapIndex) co_return true;
   transaction.expect(MINITX_INODE_FIELD(id, reference_count), view_bytes(inode.reference_count));

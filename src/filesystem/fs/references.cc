@@ -32,9 +32,12 @@ Task<bool> remove_hold(Transaction& transaction, const StoredReference& hold, In
   } else {
     add_to_reference_count(transaction, id, -1);
     count_removed_hold(transaction, id, hold.reference.kind);
-    // A gap map that the cached inode lacks stays until a later close.
-    if (id.get_type() == S_IFREG && inode.pointers.back() != 0)
+    if (id.get_type() == S_IFREG && inode.pointers.back() != 0) {
       transaction.start_on_commit(hold.address, free_unused_gap_map(transaction.get_volume(), id));
+    } else if (id.get_type() == S_IFREG) {
+      transaction.expect(MINITX_INODE_FIELD(id, pointers).get_element(inode.pointers.size() - 1),
+                         view_bytes(inode.pointers.back()));
+    }
   }
   free_state_record(transaction, hold.address);
   co_return true;

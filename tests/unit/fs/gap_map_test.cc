@@ -106,6 +106,18 @@ TEST_F(GapMapTest, OneOfTwoRacingWritesOfARangeIsAccepted) {
   }
 }
 
+TEST_F(GapMapTest, TheLastCloseFreesAGapMapThatItsClientHasNotCached) {
+  for (const uint64_t base : {uint64_t{0}, kLastTreeFirstIndex * kBlockBytes}) {
+    run_task(first_.set_attributes(file_, {.size = 0}));
+    EXPECT_TRUE(try_write(first_, base, "a"));
+    const uint64_t block_count = run_task(fs_->get_attributes(file_)).block_count;
+    EXPECT_TRUE(try_write(second_, base + 4, "e"));
+    EXPECT_GT(close_and_count_blocks(second_), block_count);
+    EXPECT_EQ(close_and_count_blocks(first_), block_count) << "base=" << base;
+    for (const MountInterface& mount : {first_, second_}) run_task(mount.open_inode(file_, {}));
+  }
+}
+
 TEST_F(GapMapTest, SequentialWritesTakeOneExchangeAndNoGapMap) {
   EXPECT_TRUE(try_write(first_, 0, "x"));
   for (uint64_t offset = 1; offset < 10; ++offset)
