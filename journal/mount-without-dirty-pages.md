@@ -76,6 +76,20 @@ The kernel forgets nodes only under memory pressure. `FUSE_NOTIFY_INVAL_ENTRY` a
 unchanged options, which drops only unused ones. A limit of 65,536 nodes exceeded a budget of 96 MiB, and 32,768 fit. Over 5.1 million lookups of 2.1 million files,
 the resident size stayed between 67 and 81 MiB, and the median `stat` took 1.27 ms at the start and 1.17 ms at the end.
 
+## Findings of a review of the code
+
+None lost data. The black-box tests had missed each, because it needs a second name, an eviction or a failed helper.
+
+| Wrong guess | Effect | Change |
+|---|---|---|
+| The kernel forgets a child before its parent. | An `inotify` watch keeps only the child. After an eviction the parent got a new id, so the child did too, and the watch stayed silent. | A directory stays in the table while it has children. Ids that hash the path would have changed with a rename. |
+| Only an unreachable node is retired. | A helper also times out behind the inode lock, as in `setxattr`. Then 20 of 20 locked writes after another mount's append gave `ESTALE`. | A retired node still reloads, and a success ends its retirement. |
+| An outdated node has an unknown size. | Without `CAP_DAC_READ_SEARCH`, another mount's `mv` and `chmod` made 20 of 20 overwrites fail. | If the kernel's size can only be too low, a raise under the inode lock makes it known. |
+| A hard link may reload in the background. | On one mount, 154 of 200 overwrites of the other name's append gave `ESTALE`. | An update waits up to 100 ms for the reloads of the other names that are open for writing. |
+| A new node can start from its inode's last attributes. | It needed a correction before the kernel had it, and a helper that uses a path then waits for that lookup. | It starts from the attributes of its lookup. |
+| Few helpers run at once. | 1,500 changed files left 1,514 threads. | Idle threads exit. The peak has no limit, because helpers wait for each other. |
+| A cancelled task has changed nothing. | A `fallocate` gave `EINTR` after its first step had committed. | One function selects `EINTR` or `EIO`. |
+
 ## Speed and size
 
 The requests per path are unchanged, and so is the time: interleaved `stat` calls took 2.1 ms, against 2.2 ms in 0.4.0. `rsync` takes 14% fewer reads, because updates return

@@ -38,7 +38,7 @@ Task<> KernelCache::apply_size(Request& request, NodePointer node, Observation o
   co_await update_nodes(node, observed);
   bool has_size = !kernel.is_outdated();
   if (holds_lock) {
-    has_size = co_await fetch_attributes(node, &request);
+    has_size = co_await correct_under_lock(request, node);
     if (!request.has_reply()) kernel.record_locked_reply();
   } else if (!has_size && !may_have_pending_reply(*node)) {
     co_await reload_attributes(node);
@@ -60,6 +60,7 @@ Task<> KernelCache::reply_under_lock(Request& request, NodePointer node, Observa
                                      const LockedReply& reply) {
   KernelInode& kernel = node->kernel;
   node->inode->record_attributes(observed, context_.clock.get_time());
+  if (node->inode->node_count > 1) co_await reload_other_writers(node);
   const fs::KeyedMutex::Guard guard =
       co_await update_mutex_.acquire(node->get_inode_id().generation);
   fs::Attributes current = node->inode->attributes;
@@ -74,7 +75,7 @@ Task<> KernelCache::reply_under_lock(Request& request, NodePointer node, Observa
   // An abandoned request has released the lock, and its error has changed no size.
   const uint64_t end_offset = request.has_reply() ? 0 : reply.end_offset;
   co_await publish_attributes(node, current, end_offset);
-  if (end_offset <= current.size) co_await fetch_attributes(node, &request);
+  if (end_offset <= current.size) co_await correct_under_lock(request, node);
   if (reply.message && request.send_reply(*reply.message)) {
     kernel.record_locked_reply();
     if (reply.may_be_append && end_offset < kernel.min_size) {
@@ -92,6 +93,25 @@ Task<> KernelCache::finish_corrections(NodePointer node) {
         co_await update_mutex_.acquire(node->get_inode_id().generation);
   }
   co_return co_await reload_attributes(node);
+}
+
+Task<> KernelCache::reload_other_writers(NodePointer node) {
+  {
+    const fs::KeyedMutex::Guard guard =
+        co_await update_mutex_.acquire(node->get_inode_id().generation);
+    co_await update_other_nodes(node, node->inode->attributes);
+  }
+  const std::function<bool()> are_reloaded = [&] {
+    return absl::c_none_of(node->inode->watched_node_ids, [this](FuseNodeId id) {
+      const Node& other_node = *context_.nodes.get_node(id);
+      return other_node.writable_handle_count > 0 && other_node.kernel.needs_reload() &&
+             !waiting_node_ids_.contains(id);
+    });
+  };
+  const auto position = waiting_node_ids_.insert(node->id);
+  co_await context_.clock.wait_until(are_reloaded, kReloadTimeout);
+  waiting_node_ids_.erase(position);
+  co_return kDone;
 }
 
 Task<> KernelCache::update_other_nodes(NodePointer node, fs::Attributes current) {
@@ -175,7 +195,7 @@ void KernelCache::start_reload(const NodePointer& node) {
 
 Task<> KernelCache::reload_attributes(NodePointer node) {
   KernelInode& kernel = node->kernel;
-  if (!kernel.needs_reload() || node->is_retired) co_return kDone;
+  if (!kernel.needs_reload()) co_return kDone;
   // Later changes do not extend the wait.
   const uint64_t requested_count = kernel.requested_reply_count;
   const fs::KeyedMutex::Guard guard = co_await reload_mutex_.acquire(node->id);
@@ -189,6 +209,7 @@ Task<> KernelCache::reload_attributes(NodePointer node) {
     if (!kernel.is_outdated()) kernel.cancel_reload();
     is_reloaded = co_await fetch_attributes(node, nullptr);
   }
+  if (is_reloaded) node->is_retired = false;
   if (is_reloaded || kernel.applied_reply_count >= requested_count) co_return kDone;
   kernel.cancel_reload();
   // The other types cannot be retired. They have no writes, so the next reply corrects them.
@@ -211,6 +232,26 @@ Task<bool> KernelCache::fetch_attributes(NodePointer node, const Request* lock_h
   kernel.record_applied_reply(reply_count);
   if (lock_holder == nullptr && node->writable_handle_count > 0) kernel.mark_outdated();
   if (!kernel.is_outdated()) kernel.max_size = kernel.attributes.size;
+  co_return true;
+}
+
+Task<bool> KernelCache::correct_under_lock(const Request& lock_holder, NodePointer node) {
+  KernelInode& kernel = node->kernel;
+  const bool is_fetched = co_await fetch_attributes(node, &lock_holder);
+  const fs::Attributes current = kernel.attributes;
+  if (is_fetched || !node->is_regular_file() || current.size < kernel.max_size)
+    co_return is_fetched;
+  // The kernel's size can only be too low, and a raise needs no helper. After the expiry, the
+  // kernel discards the replies in flight.
+  context_.kernel.expire_attributes(node->id);
+  if (current.size > 0) {
+    co_await context_.kernel.raise_size(context_.nodes.get_location(*node), current.size);
+  }
+  if (lock_holder.has_reply() || kernel.attributes.size != current.size ||
+      kernel.attributes.update_count != current.update_count) {
+    co_return false;
+  }
+  kernel.min_size = current.size;
   co_return true;
 }
 

@@ -5,6 +5,8 @@
 // which the kernel has the values already.
 #pragma once
 
+#include <set>
+
 #include "mount/context.h"
 
 namespace minitx::mount {
@@ -47,6 +49,9 @@ class KernelCache {
 
  private:
   Task<> update_nodes(NodePointer node, Observation observed);
+  // Updates the other nodes of the inode and waits for their reloads, so that a later write through
+  // one of them gets no ESTALE. The caller's request has the inode lock of `node`.
+  Task<> reload_other_writers(NodePointer node);
   // These three need the inode's key of update_mutex_.
   Task<> update_other_nodes(NodePointer node, fs::Attributes current);
   // Returns the attributes to publish next: `current`, or those after a further truncation.
@@ -58,6 +63,9 @@ class KernelCache {
   // Precondition: no reply to an update can be
   // pending, because `lock_holder` has that lock or because the node has no writer.
   Task<bool> fetch_attributes(NodePointer node, const Request* lock_holder);
+  // Like fetch_attributes, but returns whether the kernel has the right size, whatever its
+  // permissions.
+  Task<bool> correct_under_lock(const Request& lock_holder, NodePointer node);
   // Lowers the kernel's size while a fill has a page locked. Returns false if that fails.
   Task<bool> lower_size_during_fill(NodePointer node, uint64_t size);
   // Finishes the reload that the node needs, if any.
@@ -67,6 +75,8 @@ class KernelCache {
   Context& context_;
   fs::KeyedMutex update_mutex_;  // By generation.
   fs::KeyedMutex reload_mutex_;  // By node id.
+  // The nodes in reload_other_writers. No reload of these can finish during that call.
+  std::multiset<FuseNodeId> waiting_node_ids_;
 };
 
 }  // namespace minitx::mount

@@ -23,6 +23,10 @@ struct KernelInode {
   // Returns whether `offset` can be the size that the kernel has used for an append.
   bool may_be_size(uint64_t offset) const { return min_size <= offset && offset <= max_size; }
 
+  void reset_attributes(const fs::Attributes& current) {
+    attributes = current;
+    min_size = max_size = current.size;
+  }
   void request_reload() { requested_reply_count = forced_reply_count + 1; }
   void cancel_reload() { requested_reply_count = applied_reply_count; }
   void mark_outdated() {

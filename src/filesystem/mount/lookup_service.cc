@@ -6,6 +6,12 @@ Task<NodePointer> LookupService::add_node(Name name, Observation observed) {
   co_await evictor_.limit_node_count();
   while (true) {
     NodePointer node = context_.nodes.add_lookup(name, observed.attributes);
+    if (node->lookup_count == 1) {
+      // The kernel has no inode to correct, and a helper that uses a path would wait for this
+      // lookup.
+      node->inode->record_attributes(observed, context_.clock.get_time());
+      node->kernel.reset_attributes(node->inode->attributes);
+    }
     const fs::Result<> applied = co_await cache_.apply_attributes(node, observed).capture();
     if (applied.ok() && !node->is_retired) co_return node;
     references_.drop_lookups(node, 1);

@@ -22,10 +22,8 @@ Task<> NodeEvictor::limit_node_count() {
 }
 
 std::vector<Name> NodeEvictor::list_droppable_names() const {
-  absl::flat_hash_set<FuseNodeId> parent_ids;
   size_t directory_count = 0;
   for (const auto& [id, node] : context_.nodes.get_nodes()) {
-    parent_ids.insert(node->name.parent_id);
     if (node->is_directory()) ++directory_count;
   }
   // A working directory whose name is dropped has no path until its next lookup.
@@ -33,7 +31,7 @@ std::vector<Name> NodeEvictor::list_droppable_names() const {
   std::vector<Name> names;
   for (const auto& [id, node] : context_.nodes.get_nodes()) {
     if (node->handle_count > 0 || context_.nodes.find_node(node->name) != node) continue;
-    if (node->is_directory() && (keeps_directories || parent_ids.contains(id))) continue;
+    if (node->is_directory() && (keeps_directories || node->child_count > 0)) continue;
     names.push_back(node->name);
   }
   return names;

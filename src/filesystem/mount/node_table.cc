@@ -1,6 +1,7 @@
 #include "mount/node_table.h"
 
 #include <climits>
+#include <utility>
 
 namespace minitx::mount {
 
@@ -64,16 +65,32 @@ bool NodeTable::drop_lookups(Node& node, uint64_t lookup_count) {
   if (node.id == kRootNodeId) return false;
   node.lookup_count -= lookup_count;
   if (node.lookup_count > 0) return false;
-  erase_keys(node);
   node.inode->watched_node_ids.erase(node.id);
-  if (--node.inode->node_count == 0) inodes_by_generation_.erase(node.get_inode_id().generation);
-  nodes_.erase(FuseNodeId{node.id});
+  erase_unused_nodes(node.id);
   return true;
+}
+
+void NodeTable::erase_unused_nodes(FuseNodeId id) {
+  while (id != kRootNodeId && nodes_.contains(id)) {
+    const Node& node = *get_node(id);
+    if (node.lookup_count > 0 || node.child_count > 0) return;
+    erase_keys(node);
+    if (--node.inode->node_count == 0) inodes_by_generation_.erase(node.get_inode_id().generation);
+    nodes_.erase(std::exchange(id, node.name.parent_id));
+    add_to_child_count(id, -1);
+  }
+}
+
+void NodeTable::add_to_child_count(FuseNodeId parent_id, int32_t delta) {
+  if (nodes_.contains(parent_id)) get_node(parent_id)->child_count += delta;
 }
 
 void NodeTable::set_name(Node& node, const Name& name) {
   erase_keys(node);
-  node.name = name;
+  const FuseNodeId old_parent_id = std::exchange(node.name, name).parent_id;
+  add_to_child_count(name.parent_id, 1);
+  add_to_child_count(old_parent_id, -1);
+  erase_unused_nodes(old_parent_id);
   ids_by_name_[name] = node.id;
   if (const auto key = make_shared_key(name.parent_id, node.get_inode_id())) {
     shared_ids_[*key] = node.id;

@@ -51,6 +51,8 @@ struct Node {
   Name name;
   KernelInode kernel;
   uint64_t lookup_count = 0;
+  // The nodes whose `name` is in this directory.
+  uint32_t child_count = 0;
   uint32_t handle_count = 0;
   uint32_t readable_handle_count = 0;
   uint32_t writable_handle_count = 0;
@@ -83,7 +85,8 @@ class NodeTable {
 
   // Finds or creates the node of `name`, and counts one lookup.
   NodePointer add_lookup(const Name& name, const fs::Attributes& attributes);
-  // Returns whether that removed the node.
+  // Returns whether the kernel has now forgotten the node. A directory stays in the table while it
+  // has children, because an inotify watch keeps a kernel inode but not its parent.
   bool drop_lookups(Node& node, uint64_t lookup_count);
   void set_name(Node& node, const Name& name);
   void remove_name(const Name& name) { ids_by_name_.erase(name); }
@@ -96,6 +99,10 @@ class NodeTable {
   NodePointer create_node(const fs::Attributes& attributes);
   bool has_name(const Node& node) const;
   void erase_keys(const Node& node);
+  // Erases the node if it has no lookup and no child, and then its ancestors in the same way.
+  void erase_unused_nodes(FuseNodeId id);
+  // Does nothing if the table lacks `parent_id`.
+  void add_to_child_count(FuseNodeId parent_id, int32_t delta);
 
   absl::flat_hash_map<FuseNodeId, NodePointer> nodes_;
   absl::flat_hash_map<Name, FuseNodeId> ids_by_name_;

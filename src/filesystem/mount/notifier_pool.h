@@ -4,9 +4,9 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <thread>
-#include <vector>
 
 #include "minitx/status.h"
 
@@ -15,7 +15,9 @@ namespace minitx::mount {
 // Only one thread may call its methods.
 class NotifierPool {
  public:
-  // Must succeed once before start_job. The thread lasts as long as the pool.
+  ~NotifierPool();
+
+  // Must succeed once before start_job. Each idle thread but the last exits after a timeout.
   Status add_thread();
   // Adds a thread if none is idle. If that fails, the job waits for one.
   void start_job(std::function<void()> job);
@@ -27,7 +29,9 @@ class NotifierPool {
   std::condition_variable_any has_job_;
   std::deque<std::function<void()>> jobs_;
   size_t unfinished_job_count_ = 0;
-  std::vector<std::jthread> threads_;
+  std::map<std::thread::id, std::jthread> threads_;
+  // The next thread that exits joins this one.
+  std::jthread exited_thread_;
 };
 
 }  // namespace minitx::mount

@@ -23,7 +23,7 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
     spdlog::error("{}", error.message);
     error_number = EIO;
   } else if (error_number == EINTR && request->cancellation_error_number_ != 0) {
-    error_number = request->cancellation_error_number_;
+    error_number = request->get_abandonment_error_number();
   }
   if (error_number != 0) request->send_reply(StatusReply{error_number});
   const bool was_abandoned_update = std::erase(abandoned_updates_, &*request) > 0;
@@ -57,12 +57,9 @@ void RequestTable::abandon_requests(Duration timeout) {
 void RequestTable::abandon_request(Request& request) {
   using State = fs::Cancellation::State;
   request.cancellation_.cancel();
-  // An open or a lock grant has no keys, because its task undoes it if the reply is not delivered.
-  const State state =
-      request.update_keys_.empty() ? State::kNoEffect : request.cancellation_.get_state();
+  const State state = request.get_update_state();
   if (state == State::kSending) return;
-  request.send_reply(
-      StatusReply{state == State::kNoEffect ? request.cancellation_error_number_ : EIO});
+  request.send_reply(StatusReply{request.get_abandonment_error_number()});
   if (state != State::kUnknown) return;
   request.abandoned_index_ = abandoned_count_++;
   abandoned_updates_.push_back(&request);

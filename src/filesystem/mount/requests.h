@@ -57,6 +57,15 @@ class Request {
  private:
   friend class RequestTable;
 
+  // An open or a lock grant has no keys, because its task undoes it if the reply is not delivered.
+  fs::Cancellation::State get_update_state() const {
+    return update_keys_.empty() ? fs::Cancellation::State::kNoEffect : cancellation_.get_state();
+  }
+  int get_abandonment_error_number() const {
+    return get_update_state() == fs::Cancellation::State::kNoEffect ? cancellation_error_number_
+                                                                    : EIO;
+  }
+
   Kernel& kernel_;
   const Clock& clock_;
   RequestId id_;

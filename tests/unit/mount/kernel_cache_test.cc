@@ -68,6 +68,50 @@ TEST_F(KernelCacheTest, AnUnreachableNodeIsRetired) {
   EXPECT_NE(get_node_id(), node_id_);
 }
 
+TEST_F(KernelCacheTest, AnOpenNodeRecoversFromOneFailedReload) {
+  const HandleId handle_id = open_file(node_id_, O_RDWR);
+  run_task(fs_->truncate(file_, 1));
+  kernel_.has_inode_lock = true;
+  get_attributes(node_id_);
+  kernel_.has_inode_lock = false;
+  run_task(fs_->append(file_, "new"));
+  get_attributes(node_id_);
+  EXPECT_EQ(write_file(handle_id, 2, "own"), 0);
+  EXPECT_EQ(get_error_number(try_open(node_id_, O_RDONLY)), 0);
+}
+
+TEST_F(KernelCacheTest, AnUnreachableNodeWithAnOldModeKeepsAUsableSize) {
+  const HandleId handle_id = open_file(node_id_, O_RDWR);
+  kernel_.are_nodes_reachable = false;
+  run_task(fs_->set_attributes(file_, {.permissions = 0600}));
+  ASSERT_EQ(write_file(handle_id, 3, "one"), 0);
+  EXPECT_EQ(write_file(handle_id, 3, "two"), 0);
+  run_task(fs_->append(file_, "new"));
+  EXPECT_EQ(write_file(handle_id, 6, "own"), ESTALE);
+  EXPECT_EQ(get_error_number(get_attributes(node_id_, AttributeUse::kSeek)), 0);
+  EXPECT_EQ(read_stored_bytes(), "oldtwonew");
+}
+
+TEST_F(KernelCacheTest, ASeekRepeatsTheRaiseOfAnUnreachableNodeThatAForcedReplyHasUndone) {
+  open_file(node_id_, O_RDWR);
+  kernel_.are_nodes_reachable = false;
+  ASSERT_EQ(set_attributes(node_id_, {.changes = {.modification_time = 5}}), 0);
+  run_task(fs_->append(file_, "new"));
+  get_attributes(node_id_);
+  kernel_.inodes[node_id_].size = 3;
+  EXPECT_EQ(get_error_number(get_attributes(node_id_, AttributeUse::kSeek)), 0);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 6);
+}
+
+TEST_F(KernelCacheTest, ANewNodeOfAKnownInodeNeedsNoCorrection) {
+  run_task(fs_->rename(root_, "file", root_, "new"));
+  run_task(fs_->set_attributes(file_, {.permissions = 0600, .size = 1}));
+  const fs::Attributes attributes = kernel_.inodes[get_node_id("new")];
+  EXPECT_EQ(attributes.mode, S_IFREG | 0600);
+  EXPECT_EQ(attributes.size, 1);
+  EXPECT_THAT(kernel_.take_event_names(), IsEmpty());
+}
+
 TEST_F(KernelCacheTest, AShortFillFirstLowersTheKernelsSize) {
   open_file(node_id_, O_RDONLY);
   run_task(fs_->truncate(file_, 1));

@@ -45,6 +45,29 @@ TEST_F(LookupServiceTest, AnUnlinkedFileIsFreedWhenTheKernelForgetsIt) {
   EXPECT_EQ(get_errno(fs_->get_attributes(file_)), ESTALE);
 }
 
+TEST_F(LookupServiceTest, AForgottenDirectoryKeepsItsIdUntilItsLastChildIsGone) {
+  const fs::InodeId directory = create_directory(root_, "directory");
+  const FuseNodeId directory_id = get_node_id("directory");
+  const auto get_child_id = [&](const std::string& name) {
+    const Reply reply =
+        run_call(server_.lookups, &LookupService::look_up, Name{directory_id, name});
+    return std::get<EntryReply>(reply).node_id;
+  };
+  create_file(directory, "watched");
+  create_file(directory, "moved");
+  const FuseNodeId watched_id = get_child_id("watched");
+  forget_node(directory_id);
+  ASSERT_EQ(get_node_id("directory"), directory_id);
+  EXPECT_EQ(get_child_id("watched"), watched_id);
+
+  get_child_id("moved");
+  run_call(server_.names, &NameService::move_name, Name{directory_id, "moved"}, make_name("moved"),
+           0);
+  forget_node(directory_id);
+  forget_node(watched_id);
+  EXPECT_EQ(server_.context.nodes.get_nodes().size(), 2);
+}
+
 TEST_F(LookupServiceTest, AnUndeliveredCreateLeavesNoNodeAndNoOpenFile) {
   kernel_.accepts_replies = false;
   run_call(server_.names, &NameService::create_file, make_name("new"), S_IFREG | 0644, O_WRONLY);

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "mount_fixture.h"
 
 namespace minitx::mount {
@@ -32,6 +34,26 @@ TEST_F(RequestTableTest, AnInterruptedUpdateThatIsNotInFlightNeverCommits) {
   EXPECT_EQ(get_error_number(wait_for_reply(write)), EINTR);
   run_for(1s);
   EXPECT_EQ(read_stored_bytes(), "old");
+}
+
+TEST_F(RequestTableTest, AnAllocationOfTwoStepsGivesEintrOnlyIfNeitherCommits) {
+  std::set<std::pair<int, uint64_t>> results;
+  for (int event_count = 0; event_count < 40; ++event_count) {
+    run_task(fs_->truncate(file_, 0));
+    cluster_.stopped_node_ids = {file_.get_node_id()};
+    Call& allocation = start_call(server_.files, &FileService::allocate_bytes, node_id_, 0, 0,
+                                  fs::kMaxTransferBytes + 1);
+    run_for(6s);
+    cluster_.stopped_node_ids.clear();
+    for (int index = 0; index < event_count; ++index) cluster_.poll(1s);
+    allocation.is_interrupted = true;
+    server_.run_periodic_tasks();
+    const int error_number = get_error_number(wait_for_reply(allocation));
+    results.emplace(error_number, run_task(fs_->get_attributes(file_)).size);
+  }
+  using testing::Pair;
+  EXPECT_THAT(results, ElementsAre(Pair(0, fs::kMaxTransferBytes + 1), Pair(EINTR, 0),
+                                   Pair(EIO, fs::kMaxTransferBytes)));
 }
 
 TEST_F(RequestTableTest, ATimeoutGivesEio) {
