@@ -87,8 +87,9 @@ None lost data. The black-box tests had missed each, because it needs a second n
 | An outdated node has an unknown size. | Without `CAP_DAC_READ_SEARCH`, another mount's `mv` and `chmod` made 20 of 20 overwrites fail. | If the kernel's size can only be too low, a raise under the inode lock makes it known. |
 | A hard link may reload in the background. | On one mount, 154 of 200 overwrites of the other name's append gave `ESTALE`. | An update waits up to 100 ms for the reloads of the other names that are open for writing. |
 | A new node can start from its inode's last attributes. | It needed a correction before the kernel had it, and a helper that uses a path then waits for that lookup. | It starts from the attributes of its lookup. |
+| A short page fill may always request another correction. | That voided the correction of a refused call, whose repetition got `ESTALE` again. | A fill keeps a running correction to the same size. |
 | Few helpers run at once. | 1,500 changed files left 1,514 threads. | Idle threads exit. The peak has no limit, because helpers wait for each other. |
-| A cancelled task has changed nothing. | A `fallocate` gave `EINTR` after its first step had committed. | One function selects `EINTR` or `EIO`. |
+| A cancelled task has changed nothing. | An update of several steps, such as a large `fallocate`, could give `EINTR` after one had committed. | One function selects `EINTR` or `EIO`. |
 
 ## Speed and size
 

@@ -268,9 +268,10 @@ Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) 
   }
   co_await context_.clock.wait_until(is_write_finished, kReloadTimeout);
   if (!is_write_finished() || node->inode->attributes.size != size) co_return false;
+  // A running correction to this size stays valid.
+  if (size != kernel.attributes.size || !kernel.is_outdated()) kernel.mark_outdated();
   kernel.attributes.size = std::min(kernel.attributes.size, size);
   kernel.min_size = std::min(kernel.min_size, size);
-  kernel.mark_outdated();
   // The fetch that changes the size then waits for the page, so it is the other one that returns.
   constexpr size_t kFetchCount = 2;
   const auto results = std::make_shared<std::multiset<bool>>();

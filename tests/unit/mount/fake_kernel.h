@@ -48,7 +48,9 @@ class FakeKernel final : public Kernel {
     co_return kDone;
   }
   Task<bool> fetch_attributes(NodeLocation location) override {
-    co_return request_attributes(location.id, /*is_forced=*/false);
+    const bool is_applied = request_attributes(location.id, /*is_forced=*/false);
+    if (fetch_delay > Duration::zero()) co_await server->context.clock.sleep_for(fetch_delay);
+    co_return is_applied;
   }
   Task<bool> force_attributes(NodeLocation location) override {
     co_return !has_inode_lock && request_attributes(location.id, /*is_forced=*/true);
@@ -77,6 +79,7 @@ class FakeKernel final : public Kernel {
   std::vector<Event> events;
   std::vector<std::string> dropped_names;
   Duration raise_delay = {};
+  Duration fetch_delay = {};
   bool accepts_replies = true;
   bool are_nodes_reachable = true;
   bool has_inode_lock = false;

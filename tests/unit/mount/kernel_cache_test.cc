@@ -119,6 +119,21 @@ TEST_F(KernelCacheTest, AShortFillFirstLowersTheKernelsSize) {
   EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
 }
 
+TEST_F(KernelCacheTest, AShortFillDuringARefusalCausesNoSecondRefusal) {
+  open_file(node_id_, O_RDWR);
+  run_task(fs_->truncate(file_, 1));
+  kernel_.fetch_delay = 200ms;
+  // The repeated call gets the inode lock before a reload does.
+  kernel_.has_inode_lock = true;
+  const AttributeUpdate truncation = {.changes = {.size = 3}, .has_handle = true};
+  const Call& refused =
+      start_call(server_.attributes, &AttributeService::set_attributes, node_id_, truncation);
+  cluster_.run_for(100ms);
+  start_call(server_.files, &FileService::read_file, node_id_, 0, 4096, true);
+  ASSERT_EQ(get_error_number(wait_for_reply(refused)), ESTALE);
+  EXPECT_EQ(set_attributes(node_id_, truncation), 0);
+}
+
 TEST_F(KernelCacheTest, AShortFillFailsWhileAWriteCanRaiseTheSizeAgain) {
   ASSERT_EQ(write_file(open_file(node_id_, O_RDWR), 3, "new"), 0);
   run_task(fs_->truncate(file_, 1));

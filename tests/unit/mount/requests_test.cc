@@ -1,5 +1,3 @@
-#include <set>
-
 #include "mount_fixture.h"
 
 namespace minitx::mount {
@@ -36,24 +34,23 @@ TEST_F(RequestTableTest, AnInterruptedUpdateThatIsNotInFlightNeverCommits) {
   EXPECT_EQ(read_stored_bytes(), "old");
 }
 
-TEST_F(RequestTableTest, AnAllocationOfTwoStepsGivesEintrOnlyIfNeitherCommits) {
-  std::set<std::pair<int, uint64_t>> results;
-  for (int event_count = 0; event_count < 40; ++event_count) {
-    run_task(fs_->truncate(file_, 0));
-    cluster_.stopped_node_ids = {file_.get_node_id()};
-    Call& allocation = start_call(server_.files, &FileService::allocate_bytes, node_id_, 0, 0,
-                                  fs::kMaxTransferBytes + 1);
-    run_for(6s);
-    cluster_.stopped_node_ids.clear();
-    for (int index = 0; index < event_count; ++index) cluster_.poll(1s);
-    allocation.is_interrupted = true;
-    server_.run_periodic_tasks();
-    const int error_number = get_error_number(wait_for_reply(allocation));
-    results.emplace(error_number, run_task(fs_->get_attributes(file_)).size);
-  }
-  using testing::Pair;
-  EXPECT_THAT(results, ElementsAre(Pair(0, fs::kMaxTransferBytes + 1), Pair(EINTR, 0),
-                                   Pair(EIO, fs::kMaxTransferBytes)));
+TEST_F(RequestTableTest, AnInterruptedUpdateGivesEioIfItsFirstStepCommits) {
+  ASSERT_EQ(write_file(handle_id_, 0, "old"), 0);
+  bool has_started = false;
+  const auto write_twice = [&](Request& request) -> Task<> {
+    co_await server_.context.requests.begin_update(request, file_);
+    co_await clock_.sleep_for(6s);
+    has_started = true;
+    co_await mounted_fs_->write(file_, 0, "one");
+    co_await mounted_fs_->write(file_, 0, "two");
+    co_return kDone;
+  };
+  Call call = {.is_interrupted = true};
+  server_.context.requests.start_request(&call, caller_, std::cref(write_twice));
+  while (!has_started) cluster_.poll(1ms);
+  server_.run_periodic_tasks();
+  EXPECT_EQ(get_error_number(wait_for_reply(call)), EIO);
+  EXPECT_EQ(read_stored_bytes(), "one");
 }
 
 TEST_F(RequestTableTest, ATimeoutGivesEio) {
