@@ -87,7 +87,8 @@ None lost data. The black-box tests had missed each, because it needs a second n
 | An outdated node has an unknown size. | Without `CAP_DAC_READ_SEARCH`, another mount's `mv` and `chmod` made 20 of 20 overwrites fail. | If the kernel's size can only be too low, a raise under the inode lock makes it known. |
 | A hard link may reload in the background. | On one mount, 154 of 200 overwrites of the other name's append gave `ESTALE`. | An update waits up to 100 ms for the reloads of the other names that are open for writing. |
 | A new node can start from its inode's last attributes. | It needed a correction before the kernel had it, and a helper that uses a path then waits for that lookup. | It starts from the attributes of its lookup. |
-| A short page fill may always request another correction. | That voided the correction of a refused call, whose repetition got `ESTALE` again. | A fill keeps a running correction to the same size. |
+| A short page fill may always request another correction. | That can void the correction of a refused call, whose repetition then gets `ESTALE` again. It was not the cause of the next row. | A fill keeps a running correction to the same size. |
+| A refused `ftruncate` leaves the kernel with the right size. | The kernel discards all attributes during a truncation (`FUSE_I_SIZE_UNSTABLE`). The repetition failed too in 3 of 12 runs of random calls. | The guard uses a list of sizes in place of their bounds. A truncation to a listed size can still fail twice. |
 | Few helpers run at once. | 1,500 changed files left 1,514 threads. | Idle threads exit. The peak has no limit, because helpers wait for each other. |
 | A cancelled task has changed nothing. | An update of several steps, such as a large `fallocate`, could give `EINTR` after one had committed. | One function selects `EINTR` or `EIO`. |
 

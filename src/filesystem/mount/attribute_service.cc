@@ -95,8 +95,8 @@ Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
   const fs::InodeId inode = node->get_inode_id();
   node->kernel.record_locked_request();
   const fs::UpdateOptions options = make_update_options(request.get_caller(), node->kernel, update);
-  const bool may_be_cleanup =
-      update.has_handle && update.changes.size && node->kernel.may_be_size(*update.changes.size);
+  const bool may_be_cleanup = update.has_handle && update.changes.size &&
+                              node->kernel.may_be_exact_size(*update.changes.size);
   co_await context_.requests.begin_update(request, inode);
   const std::function<Task<fs::Attributes>()> make_task = [&] {
     if (may_be_cleanup) return truncate_to_kernel_size(node, update.changes, options);

@@ -144,6 +144,8 @@ Task<> KernelCache::publish_attributes(NodePointer node, fs::Attributes current,
 
   kernel.min_size = std::min(kernel.min_size, current.size);
   kernel.max_size = std::max(kernel.max_size, std::max(current.size, end_offset));
+  kernel.list_size(current.size);
+  kernel.list_size(end_offset);
   const bool has_grown = current.size > previous.size;
   // Only a forced reply lowers the size, and one that is applied late undoes a raise.
   if (current.size < kernel.max_size || (has_grown && kernel.has_unapplied_reply())) {
@@ -272,6 +274,7 @@ Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) 
   if (size != kernel.attributes.size || !kernel.is_outdated()) kernel.mark_outdated();
   kernel.attributes.size = std::min(kernel.attributes.size, size);
   kernel.min_size = std::min(kernel.min_size, size);
+  kernel.list_size(size);
   // The fetch that changes the size then waits for the page, so it is the other one that returns.
   constexpr size_t kFetchCount = 2;
   const auto results = std::make_shared<std::multiset<bool>>();

@@ -5,6 +5,9 @@
 // FUSE_SETATTR: the kernel always applies it, and before it releases the inode lock.
 #pragma once
 
+#include <absl/algorithm/container.h>
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <optional>
@@ -15,6 +18,8 @@ namespace minitx::mount {
 
 struct KernelInode {
   static constexpr uint64_t kNoOffset = UINT64_MAX;
+  static constexpr uint64_t kMinPageBytes = 4096;
+  static constexpr size_t kMaxListedSizeCount = 32;
 
   // Returns whether the kernel may have a size or permissions that the file no longer has.
   bool is_outdated() const { return applied_reply_count < correcting_reply_count; }
@@ -22,10 +27,31 @@ struct KernelInode {
   bool has_unapplied_reply() const { return applied_reply_count < forced_reply_count; }
   // Returns whether `offset` can be the size that the kernel has used for an append.
   bool may_be_size(uint64_t offset) const { return min_size <= offset && offset <= max_size; }
+  // Like may_be_size, but false for most values between the sizes that the kernel has had. A page
+  // fill beyond the end of the file lowers its size to a page boundary.
+  bool may_be_exact_size(uint64_t size) const {
+    return may_be_size(size) && (has_unlisted_sizes || size % kMinPageBytes == 0 ||
+                                 absl::c_linear_search(listed_sizes, size));
+  }
+
+  // Call with each size that the kernel can get, once the bounds include it.
+  void list_size(uint64_t size) {
+    if (min_size == max_size) {
+      listed_sizes = {min_size};
+      has_unlisted_sizes = false;
+    }
+    if (may_be_exact_size(size)) return;
+    const auto is_obsolete = [this](uint64_t listed_size) { return !may_be_size(listed_size); };
+    listed_sizes.erase(std::remove_if(listed_sizes.begin(), listed_sizes.end(), is_obsolete),
+                       listed_sizes.end());
+    if (may_be_size(size)) listed_sizes.push_back(size);
+    has_unlisted_sizes |= listed_sizes.size() >= kMaxListedSizeCount;
+  }
 
   void reset_attributes(const fs::Attributes& current) {
     attributes = current;
     min_size = max_size = current.size;
+    list_size(current.size);
   }
   void request_reload() { requested_reply_count = forced_reply_count + 1; }
   void cancel_reload() { requested_reply_count = applied_reply_count; }
@@ -44,6 +70,7 @@ struct KernelInode {
   void record_forced_reply() {
     ++forced_reply_count;
     min_size = max_size = attributes.size;
+    list_size(attributes.size);
   }
   // Call at any other reply under the inode lock. The next write uses no earlier size.
   void record_locked_reply() {
@@ -57,6 +84,8 @@ struct KernelInode {
   // The bounds of the sizes that the kernel has had since it last released the inode lock.
   uint64_t min_size = attributes.size;
   uint64_t max_size = attributes.size;
+  absl::InlinedVector<uint64_t, 2> listed_sizes = {attributes.size};
+  bool has_unlisted_sizes = false;
   // The size that the last write or allocation sets, while the kernel may not have finished that
   // call.
   uint64_t write_end_offset = 0;

@@ -119,6 +119,28 @@ TEST_F(FileServiceTest, TheKernelsTruncationAfterAnUnsupportedWriteRemovesNoAppe
   EXPECT_EQ(read_stored_bytes(), "old1");
 }
 
+TEST_F(FileServiceTest, OnlyATruncationToASizeThatTheKernelMayHaveIsRefused) {
+  open_file(node_id_, O_WRONLY);
+  kernel_.are_nodes_reachable = false;
+  const auto observe_size = [&](uint64_t size) {
+    run_task(fs_->truncate(file_, size));
+    get_attributes(node_id_);
+  };
+  const auto truncate_file = [&](uint64_t size) {
+    return set_attributes(node_id_, {.changes = {.size = size}, .has_handle = true});
+  };
+  for (const uint64_t size : {5000, 20, 1}) observe_size(size);
+  for (const uint64_t size : {3, 20, 4096, 5000}) {
+    EXPECT_EQ(truncate_file(size), ESTALE) << "size=" << size;
+  }
+  EXPECT_EQ(truncate_file(21), 0);
+
+  for (uint64_t size = 100; size >= 22; --size) observe_size(size);
+  for (uint64_t size = 100; size > 22; --size) {
+    ASSERT_EQ(truncate_file(size), ESTALE) << "size=" << size;
+  }
+}
+
 TEST_F(FileServiceTest, AnOpenValidatesACachedName) {
   options_.cache_timeout = 1s;
   ASSERT_EQ(get_node_id(), node_id_);
