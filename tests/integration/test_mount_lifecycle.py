@@ -94,7 +94,11 @@ def test_no_caller_hangs_after_the_death_of_its_mount(
         stack.enter_context(mount_file_system(single_node, right.parent))
         right.write_bytes(b"x" * (1 << 19))
         options = ["--page-cache", "--timeout", "1000s"]
-        mount = stack.enter_context(mount_file_system(single_node, left.parent, *options))
+        # A mount keeps ignoring the signals that its parent ignores, as a background job does.
+        prefix = ["env", "--default-signal"]
+        mount = stack.enter_context(
+            mount_file_system(single_node, left.parent, *options, prefix=prefix)
+        )
         resource.prlimit(mount.pid, resource.RLIMIT_CORE, (0, 0))
         callers = [
             stack.enter_context(start_script(LOAD_SCRIPT, left, statement))
