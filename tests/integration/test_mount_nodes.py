@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     mount_file_system, open_descriptor, pause_process, requires_fuse, with_mount_modes,
@@ -60,6 +61,22 @@ def test_a_lock_refreshes_the_size_after_a_correction_has_timed_out(file_paths):
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         os.pwrite(descriptor, b"d", 1)
     assert right.read_bytes() == b"odd"
+
+
+def test_a_repeated_truncation_restores_the_size_from_before_another_truncation(file_paths):
+    left, right = file_paths
+    error_numbers = set()
+    with open_descriptor(left, os.O_WRONLY) as descriptor:
+        for _ in range(20):
+            os.truncate(left, 100)
+            os.truncate(right, 1)
+            assert get_error_number(os.ftruncate, descriptor, 100) in [0, errno.ESTALE]
+            error_numbers.add(get_error_number(os.ftruncate, descriptor, 100))
+            os.fstat(descriptor)
+            os.ftruncate(descriptor, 100)
+    assert error_numbers <= {0, errno.ESTALE}
+    with expect_known_bug("TRUNC1", is_race=True):
+        assert error_numbers == {0}
 
 
 @with_mount_modes("pid-namespace")

@@ -28,6 +28,23 @@ TEST_F(FormatUpgradeTest, TheFirstOpenRaisesTheVersion) {
   }
 }
 
+TEST_F(FormatUpgradeTest, AnOpenThatIsKilledAtAnyStepLeavesTheMigrationPending) {
+  const auto resume_sweeper = fs_->get_volume().state.pause_sweeper();
+  bool is_opened = false;
+  for (uint64_t count = 0; !is_opened; ++count) {
+    write_value(kSuperblockAddress + offsetof(Superblock, version), uint32_t{1});
+    write_value(kSuperblockAddress + offsetof(Superblock, has_version_1_inodes), uint64_t{0});
+    Process& killed = processes_.emplace_back(Process{FaultyClient(cluster_), nullptr});
+    killed.client.kill_after(count);
+    is_opened = FileSystem::open(killed.client, {.use_background_thread = false}).ok();
+    const Superblock superblock = run_task(read_superblock(start_process()->get_volume().channel));
+    EXPECT_EQ(superblock.version, 4) << "count=" << count;
+    EXPECT_EQ(superblock.has_version_1_inodes, 1) << "count=" << count;
+    processes_.back().kill();
+  }
+  expect_consistent();
+}
+
 TEST_F(FormatUpgradeTest, RefusesAnUnknownFeature) {
   write_value(kSuperblockAddress + offsetof(Superblock, required_features), uint64_t{1} << 40);
   const Error error = FileSystem::open(cluster_, {.use_background_thread = false}).error();

@@ -89,6 +89,15 @@ TEST_F(WriteDenialTest, ADeniedWriterReleasesTheHoldOfADeadClientWithoutTheSweep
   expect_consistent();
 }
 
+TEST_F(WriteDenialTest, TheDeviceOfARegularFileIsNoExecutionCount) {
+  const InodeId file = run_task(fs_->create(root_, "other", {.device = UINT64_MAX})).inode;
+  run_task(runner_.open_inode(file, {.access = OpenAccess::kExecute}));
+  expect_consistent();
+  EXPECT_EQ(get_errno(fs_->write(file, 0, "new")), ETXTBSY);
+  run_task(runner_.close_inode(file, OpenAccess::kExecute));
+  run_task(fs_->write(file, 0, "new"));
+}
+
 TEST_F(WriteDenialTest, AClientThatWasExpiredByMistakeDeniesWritesAgain) {
   run_task(open_file(runner_, OpenAccess::kExecute));
   pause_until_expired(runner_process_);
