@@ -34,6 +34,25 @@ TEST_F(RequestTableTest, AnInterruptedUpdateThatIsNotInFlightNeverCommits) {
   EXPECT_EQ(read_stored_bytes(), "old");
 }
 
+TEST_F(RequestTableTest, AnInterruptedUpdateGivesEioIfItsFirstStepCommits) {
+  ASSERT_EQ(write_file(handle_id_, 0, "old"), 0);
+  bool has_started = false;
+  const auto write_twice = [&](Request& request) -> Task<> {
+    co_await server_.context.requests.begin_update(request, file_);
+    co_await clock_.sleep_for(6s);
+    has_started = true;
+    co_await mounted_fs_->write(file_, 0, "one");
+    co_await mounted_fs_->write(file_, 0, "two");
+    co_return kDone;
+  };
+  Call call = {.is_interrupted = true};
+  server_.context.requests.start_request(&call, caller_, std::cref(write_twice));
+  while (!has_started) cluster_.poll(1ms);
+  server_.run_periodic_tasks();
+  EXPECT_EQ(get_error_number(wait_for_reply(call)), EIO);
+  EXPECT_EQ(read_stored_bytes(), "one");
+}
+
 TEST_F(RequestTableTest, ATimeoutGivesEio) {
   options_.timeout = 1s;
   cluster_.stopped_node_ids = {file_.get_node_id()};
