@@ -1,4 +1,4 @@
-"""Open bugs of the clients and commands; see "Known issues" in README.md."""
+"""Open bugs of the clients and commands; see docs/known-issues.md."""
 
 import pytest
 from known_bugs import expect_known_bug

@@ -132,6 +132,9 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   void start_write(const Write& write, DurationRange latency, DiskCallback callback) {
+    const Duration size_latency =
+        disk_.options_.write_latency_per_kibibyte * (write.data.size() >> 10);
+    latency = {latency.min + size_latency, latency.max + size_latency};
     check_alignment(write.offset, write.data.data(), write.data.size());
     disk_.observer_(name_, write.is_synced);
     writes_in_flight_.emplace(++write_count_, write);

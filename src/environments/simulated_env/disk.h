@@ -20,6 +20,8 @@ struct DiskOptions {
   // Multiplies the latency of reads.
   int read_slowdown = 1;
   DurationRange sync_latency{100us, 400us};
+  // Added to the latency of a write, in proportion to its size.
+  Duration write_latency_per_kibibyte{};
   // Of one operation, which later ones then overtake.
   double spike_probability = 0;
   DurationRange spike_latency{1ms, 15ms};

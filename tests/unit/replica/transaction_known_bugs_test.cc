@@ -1,4 +1,4 @@
-// The open bugs of the commit protocol; see "Known issues" in README.md.
+// The open bugs of the commit protocol; see docs/known-issues.md.
 #include "control/control_messages.h"
 #include "replica/replication_messages.h"
 #include "unit/known_bugs.h"
@@ -63,6 +63,21 @@ TEST_F(TransactionKnownBugTest, CrashAfterADiskStallUndoesNoOldAcknowledgment) {
   increment_counter();
   get_replica(0).disk.stall_for(400ms);
   ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly}).committed);
+  world_.run_for(300ms);
+  get_replica(0).lose_power();
+  start_machine(get_replica(0));
+  wait_until_healthy();
+  world_.run_for(1s);
+  EXPECT_KNOWN_BUG("KB18", EXPECT_EQ(rollback_count_, 0));
+}
+
+TEST_F(TransactionKnownBugTest, CrashAfterABurstOnASlowDiskUndoesNoOldAcknowledgment) {
+  start_cluster(1);
+  increment_counter();
+  get_replica(0).disk.get_options().write_latency_per_kibibyte = 1ms;
+  ASSERT_TRUE(
+      execute(Minitransaction().write(0, 8, Bytes(400 << 10, 'x')), {Acknowledgment::kEarly})
+          .committed);
   world_.run_for(300ms);
   get_replica(0).lose_power();
   start_machine(get_replica(0));
