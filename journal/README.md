@@ -18,6 +18,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [exhausted-bitmaps](exhausted-bitmaps.md) | Allocations that find too few bits wait and fail as a batch. |
 | Rollback | [dependency-granularity](dependency-granularity.md) | Dependencies per range with an age limit, compared with dependencies per node. |
 | | [rollback-depth](rollback-depth.md) | How many updates a crash undoes in the real code. |
+| | [proven-watermarks](proven-watermarks.md) | Why every omitted point carries a proof, and what that costs. |
 | Replication | [failure-detection](failure-detection.md) | Followers time the last proof that the primary hears them. |
 | | [peer-connections](peer-connections.md) | Pacing the handshakes between nodes, and the round trips of a failover. |
 | | [read-leases](read-leases.md) | Majority confirmation of each read, compared with leases, and what else a stopped clock affects. |
@@ -26,6 +27,9 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
 | | [old-disks](old-disks.md) | Which processes can expose a node on old disks, and when to ask them. |
+| | [restart-rule](restart-rule.md) | Watermarks, the restart rule and `resume`, in place of forced recovery. |
+| | [membership-without-overrides](membership-without-overrides.md) | The replicas approve every change of the membership. |
+| | [impossibility-arguments](impossibility-arguments.md) | Attempts to refute six arguments that a bug cannot be fixed. |
 | | [manager-restart](manager-restart.md) | How long a starting manager waits, and how a manager moves. |
 | | [lost-manager-state](lost-manager-state.md) | The failure log and the membership merge, so managers recover them in any order. |
 | | [manager-consensus](manager-consensus.md) | The managers' own replication, compared with libraft. |
@@ -42,6 +46,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [large-items](large-items.md) | Reusing buffers and removing copies, within the memory bound. |
 | | [commands-and-mount](commands-and-mount.md) | Updates of 200 nodes, backup, the mount's threads and process start. |
 | | [backup-cut](backup-cut.md) | A marker in the failure log gives a consistent cut. |
+| | [offline-salvage](offline-salvage.md) | The rules of `salvage`, and its time. |
 | Runtime | [event-loop](event-loop.md) | System calls, timers and flush order. |
 | | [one-machine-scale](one-machine-scale.md) | Overload of a hot node, pacing, and the roofline of 200 nodes on one machine. |
 | | [compact-encoding](compact-encoding.md) | Varints and packed zeros in messages and log records, and their CPU cost. |
@@ -55,6 +60,12 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [filesystem-placement](filesystem-placement.md) | New directories avoid a node that is down, and why paths have no replicated version. |
 | | [filesystem-free-space](filesystem-free-space.md) | Guessing free inodes, cells and blocks. |
 | | [mount-coherence](mount-coherence.md) | Page cache, removal races, `fsync` after a rollback and interrupts in the mount, and their cost. |
+| | [mount-without-dirty-pages](mount-without-dirty-pages.md) | Why shared mappings fail, and how the kernel's sizes, pages and permissions are corrected. |
+| | [mount-kernel-limits](mount-kernel-limits.md) | Which of the mount's known issues FUSE forces. |
+| | [filesystem-gap-maps](filesystem-gap-maps.md) | Telling unwritten bytes from written zeros. |
+| | [filesystem-update-counts](filesystem-update-counts.md) | Every update changes the reported times. |
+| | [filesystem-write-denial](filesystem-write-denial.md) | `ETXTBSY` across clients. |
+| | [filesystem-cancellation](filesystem-cancellation.md) | Cancelling an update. |
 | | [filesystem-client-records](filesystem-client-records.md) | Open files, locks, fencing and the release of what dead clients held. |
 | | [cold-start](cold-start.md) | Lookups that lock no busy directory, and thousands of clients that start at once. |
 | | [filesystem-coroutines](filesystem-coroutines.md) | Operations as coroutines, and a g++ 12 miscompilation. |
@@ -64,6 +75,8 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | Testing | [promise-check-findings](promise-check-findings.md) | The black-box check: its design, and what it detects. |
 | | [simulator-findings](simulator-findings.md) | The defects that seeds found, and how sensitive the checkers are. |
 | | [fault-review](fault-review.md) | Further variants of the faults of 0.2.1, and the defects that they found. |
+| | [recovery-verification](recovery-verification.md) | What the model, the simulator and the promise check found in the new recovery. |
+| | [mount-test](mount-test.md) | An independent test of the rebuilt mount. |
 | | [fuzzing-findings](fuzzing-findings.md) | Fuzzing by editing valid data, and the defects found. |
 | Measurement | [peer-benchmarks](peer-benchmarks.md) | Comparing with Valkey, etcd and ZooKeeper under equal load. |
 | | [floor-probe](floor-probe.md) | What the floor of a dense cluster does, and what it leaves out. |

@@ -4,7 +4,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 
 | Bug | What happened |
 |---|---|
-| [ADD1](ADD1.md) | a new replica could get the address of an added manager that had not connected yet (partly open) |
+| [ADD1](ADD1.md) | a new replica could get the address of an added manager that had not connected yet |
 | [ADM1](ADM1.md) | a manager's first restart after the upgrade discarded its stored changes |
 | [ADM10](ADM10.md) | a replica exited if a file was removed while it created it |
 | [ADM3](ADM3.md) | damage at the end of a sole replica's log silently dropped a durable update |
@@ -39,7 +39,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [BUF2](BUF2.md) | a paused relay looked stalled, and large relayed reads never finished |
 | [BUF3](BUF3.md) | `status` counted a node as available whose stalled primary could not hand over |
 | [BUF4](BUF4.md) | `replace` counted a follower with a stalled disk as current |
-| [CALL1](CALL1.md) | two mounts renamed one file to the same name, and both calls succeeded (open) |
+| [CALL1](CALL1.md) | two mounts renamed one file to the same name, and both calls succeeded |
 | [CALL2](CALL2.md) | `futimens` and `fchmod` used the owner from before another mount's `chown` (open) |
 | [CALL3](CALL3.md) | two processes on one mount locked a directory that another mount had moved (open) |
 | [CALL4](CALL4.md) | `open(O_CREAT)` gives `ESTALE` while another mount recreates a symbolic link of that name (open) |
@@ -74,9 +74,9 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [DATA2](DATA2.md) | removed log files went unnoticed if the next frame started a new segment |
 | [DEFER1, DEFER3](DEFER1-DEFER3.md) | the log's backlog omitted resumed writes and commit records |
 | [DEFER2](DEFER2.md) | two concurrent large updates of one client never committed over a slow link |
-| [DONE1](DONE1.md) | a forced recovery without the witness made it undo half of a durable update (open) |
-| [DONE2](DONE2.md) | the old disks of one node made intact nodes undo a part of a durable multi-node update (open) |
-| [DONE3](DONE3.md) | `replace` could leave a node without a quorum while a replica aborted an import (open) |
+| [DONE1](DONE1.md) | a forced recovery without the witness made it undo half of a durable update |
+| [DONE2](DONE2.md) | the old disks of one node made intact nodes undo a part of a durable multi-node update |
+| [DONE3](DONE3.md) | `replace` could leave a node without a quorum while a replica aborted an import |
 | [EARLY1](EARLY1.md) | a test assumed an early result that the node may withhold |
 | [ELECT1](ELECT1.md) | a deposed manager refused a valid `replace` |
 | [END1](END1.md) | a writeback that had timed out overwrote a later synced write |
@@ -85,7 +85,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [ETCD1](ETCD1.md) | on etcd, `restore` accepted a target that had served from another backup |
 | [ETCD2](ETCD2.md) | on etcd, a cut-off standby took the leadership from a leader with more replicas |
 | [ETCD3](ETCD3.md) | on etcd, a replaced leader that keeps half of the nodes stays the leader (open) |
-| [EXIT1](EXIT1.md) | a crash during a burst of costly retries undid an early result older than 200 ms (open) |
+| [EXIT1](EXIT1.md) | a crash during a burst of costly retries undid an early result older than 200 ms |
 | [FLOW1](FLOW1.md) | a burst of commit records lets a crash undo early results older than 200 ms |
 | [FLOW2](FLOW2.md) | contended multi-node writes of 64 KiB or more lost over half of their goodput |
 | [FLOW4](FLOW4.md) | relayed reads never finished if four of them exceeded the relay's `max_buffer_bytes` |
@@ -100,7 +100,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [FS7](FS7.md) | the end of a split `writev` was appended twice if a buffer changed during the call |
 | [FS9](FS9.md) | a large writable mapping lost all its cached pages again and again |
 | [FULL1](FULL1.md) | one full disk of three failed updates |
-| [FUZZ1](FUZZ1.md) | a false commit decision and a crash make a node wait for an operator (open) |
+| [FUZZ1](FUZZ1.md) | a false commit decision and a crash make a node wait for an operator |
 | [FUZZ2](FUZZ2.md) | a malformed snapshot aborted the replay of the log |
 | [GATE1](GATE1.md) | open votes with aligned add items delayed the failover of a silent primary by up to 3 s |
 | [H2, PR12](H2-PR12.md) | a silent coordinator's locks waited for a timer |
@@ -166,14 +166,14 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [KB7b, REC7](KB7b-REC7.md) | a node served from old disks although an absent server knew better |
 | [KB8, REC9](KB8-REC9.md) | a graceful stop left no witness of the last updates |
 | [KB9, CORE1](KB9-CORE1.md) | with one broken link, a dead client's locks stayed |
-| [KILL1](KILL1.md) | a user's `ftruncate` or `fallocate` undid another mount's `chmod` (partly open) |
+| [KILL1](KILL1.md) | a user's `ftruncate` or `fallocate` undid another mount's `chmod` |
 | [KILL2](KILL2.md) | a killed process's rename replaced a later, synced write of the same mount |
-| [KILL3](KILL3.md) | a killed process waits for one timeout per changed page or file (open) |
+| [KILL3](KILL3.md) | a killed process waits for one timeout per changed page or file |
 | [KILL4](KILL4.md) | the renewal of a directory's time replaced another mount's later `utime` |
-| [KILL5](KILL5.md) | a `close` gave `EIO` while writebacks from before its lock made progress (open) |
-| [KILL6](KILL6.md) | the owner's `fallocate` undid another mount's `chmod` (open) |
-| [LAST1](LAST1.md) | killing one process ended another's writebacks, which then overwrote later writes (partly open) |
-| [LAST2](LAST2.md) | a delayed update changed no time of its directory (partly open) |
+| [KILL5](KILL5.md) | a `close` gave `EIO` while writebacks from before its lock made progress |
+| [KILL6](KILL6.md) | the owner's `fallocate` undid another mount's `chmod` |
+| [LAST1](LAST1.md) | killing one process ended another's writebacks, which then overwrote later writes |
+| [LAST2](LAST2.md) | a delayed update changed no time of its directory |
 | [LAST3](LAST3.md) | an unprivileged `fallocate` kept a set-user-id bit that another mount had set |
 | [LAST4](LAST4.md) | a killed process's update replaced a later one of the same mount |
 | [LATE2](LATE2.md) | a restarted follower that had missed scattered updates never caught up |
@@ -202,7 +202,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [LIM4](LIM4.md) | a node with over 4 GiB of kept results wrote a checkpoint that it could not read |
 | [LOCK1](LOCK1.md) | a forced recovery splits an update of other nodes if its only witness is absent |
 | [LOCK2](LOCK2.md) | one change of a compared header started a lasting abort storm |
-| [LOCK3](LOCK3.md) | an added node that never started made the restarts of other nodes wait (partly open) |
+| [LOCK3](LOCK3.md) | an added node that never started made the restarts of other nodes wait |
 | [LOCK4](LOCK4.md) | root took a `cluster.toml` that was removed during its read for its own |
 | [LOCK5](LOCK5.md) | a burst of early writes below 16 KiB was undone after more than 200 ms |
 | [LOCK6](LOCK6.md) | a client's proof stops no node if the managers were reverted too |
@@ -212,7 +212,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [MAP1](MAP1.md) | `touch` still undid an extension if the mount could not call `chown` on the file |
 | [MAP2](MAP2.md) | in an outage, `msync` took one `--timeout` per 12 scattered pages |
 | [MAP3](MAP3.md) | a call that waited for another node cost its mount the lease of an available file |
-| [MAP4](MAP4.md) | `umount` failed just after the last close (open) |
+| [MAP4](MAP4.md) | `umount` failed just after the last close |
 | [MARK1](MARK1.md) | the old disks of one node made an intact node lose a durable write (partly open) |
 | [MEM1](MEM1.md) | a replica that missed the first start counted as a lost disk |
 | [MGR1](MGR1.md) | `replace` on both sides of a partition split a node of two replicas |
@@ -236,7 +236,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [MNT7](MNT7.md) | a removed file kept its space |
 | [MNT9](MNT9.md) | an update failed 30 s after `--timeout` |
 | [NEXT1](NEXT1.md) | after a reused ballot, a forced recovery committed an aborted update |
-| [NEXT2](NEXT2.md) | a caller with `CAP_FOWNER` outside the mount's PID namespace cannot set times (open) |
+| [NEXT2](NEXT2.md) | a caller with `CAP_FOWNER` outside the mount's PID namespace cannot set times |
 | [NODE1, NODE5](NODE1-NODE5.md) | after a forced recovery, healthy nodes and clients disagreed on what was undone |
 | [NODE2](NODE2.md) | idle clients filled the bound on retained bytes |
 | [NODE3](NODE3.md) | after a segment switch, an early result needed three syncs |
@@ -257,7 +257,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [OP4](OP4.md) | a backup kept polling a deposed primary |
 | [OP5, OP6, OP8](OP5-OP6-OP8.md) | commands trusted an outdated `cluster.toml` |
 | [OP9](OP9.md) | hosts that restored different backups formed one cluster |
-| [OPEN2](OPEN2.md) | a writeback that has timed out overwrites another mount's later write (open) |
+| [OPEN2](OPEN2.md) | a writeback that has timed out overwrites another mount's later write |
 | [OPEN4](OPEN4.md) | a killed process's rename can still undo later calls by path (open) |
 | [OPER1, OPER2](OPER1-OPER2.md) | a follower without a link to its primary counted as current |
 | [OPER3](OPER3.md) | on etcd, a replaced manager that returned could lead, and all failovers stopped |
@@ -333,9 +333,9 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [REP8, OP7](REP8-OP7.md) | a forced recovery applied an update that was reported as aborted |
 | [REP9](REP9.md) | with slow syncs on all replicas, primaries handed over forever |
 | [RING1](RING1.md) | `replace` could leave a node without a quorum while a voter truncated its log |
-| [SCOPE1](SCOPE1.md) | after a reused ballot, a forced recovery aborts durable updates that the current disks hold (open) |
+| [SCOPE1](SCOPE1.md) | after a reused ballot, a forced recovery aborts durable updates that the current disks hold |
 | [SCOPE2](SCOPE2.md) | on etcd, `replace --manager` accepted a file from before `add-managers`, and failovers stopped |
-| [SCOPE3](SCOPE3.md) | after a cluster has served from a snapshot, a forced recovery can abort durable updates that its disks hold (open) |
+| [SCOPE3](SCOPE3.md) | after a cluster has served from a snapshot, a forced recovery can abort durable updates that its disks hold |
 | [SHARE1](SHARE1.md) | one open vote stops a node with a small `max_queued_request_bytes` |
 | [SIM1](SIM1.md) | a stopping primary exited before its successor served |
 | [SIM2](SIM2.md) | a client kept its data-loss errors after the operator had accepted the loss |
@@ -343,7 +343,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [SIM4](SIM4.md) | the simulator demanded an outcome from a client that it had cut off beyond `client_expiry` |
 | [SIM5](SIM5.md) | `replace` was refused while another replica reconnected to the manager |
 | [SIM6](SIM6.md) | a stopping replica exited while its successor reconnected to the manager |
-| [SIM7](SIM7.md) | a primary with a stalled disk and no successor was elected again and again (open) |
+| [SIM7](SIM7.md) | a primary with a stalled disk and no successor was elected again and again |
 | [ST1](ST1.md) | one flipped bit made a primary discard its intact image, and replicas erased their copy before they had another |
 | [ST10](ST10.md) | replicas crashed under the documented `ulimit -v` |
 | [ST2](ST2.md) | a restart after mostly-zero writes needed memory without a bound |
@@ -383,7 +383,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [USER1](USER1.md) | `touch` undid another mount's extension of a file, and stores through a mapping were lost |
 | [USER2](USER2.md) | the writebacks of one file blocked those of all others, and their closes |
 | [USER3](USER3.md) | an unlock or `close` succeeded although a store through a mapping was lost |
-| [USER4](USER4.md) | after a write from a clock that was ahead, later writes changed no time (open) |
+| [USER4](USER4.md) | after a write from a clock that was ahead, later writes changed no time |
 | [USER5](USER5.md) | a core file in a mount got the buffer of an unrelated `write` |
 | [USER6](USER6.md) | without `CAP_SYS_RESOURCE`, a mount split the `writev` calls of other users |
 | [USER7](USER7.md) | `getcwd` gave `ENOENT` after an outage of the directory's node |
