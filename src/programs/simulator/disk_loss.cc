@@ -144,6 +144,9 @@ class DiskLoss : FaultScript {
     }
     loses_manager_state_ = !scenario.uses_shared_store && random_.draw_chance(0.2);
     if (loses_manager_state_) {
+      for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
+        state_.ballots_at_manager_loss[node_id] = get_node_status(node_id).ballot;
+      }
       for (ServerFault& fault : manager_faults_) fault.kind = kEmpty;
       if (managers_.size() > 1 && random_.draw_chance(0.7)) manager_faults_[0].kind = kNone;
       for (ServerFault* fault : faults_) fault->is_revert_detectable = false;
@@ -253,9 +256,11 @@ class DiskLoss : FaultScript {
     const Manager* leader = find_leader();
     if (leader == nullptr || loses_manager_state_) return false;
     const FailureEntry* entry = leader->get_failure_log().find_latest_entry(node_id);
+    // After a loss of the managers' state in an earlier round, only a new election is a proof.
+    if (entry == nullptr || entry->ballot <= state_.ballots_at_manager_loss[node_id]) return false;
     return std::ranges::any_of(cluster_.get_replicas(node_id), [&](const auto& host) {
-      return entry != nullptr && host->get_address() == entry->primary_address &&
-             host->is_running() && is_voter(host->get_replica()->get_status());
+      return host->get_address() == entry->primary_address && host->is_running() &&
+             is_voter(host->get_replica()->get_status());
     });
   }
 

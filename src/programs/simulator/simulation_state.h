@@ -1,6 +1,7 @@
 // What the parts of one simulation share.
 #pragma once
 
+#include <map>
 #include <utility>
 
 #include "simulated_env/world.h"
@@ -31,6 +32,8 @@ struct SimulationState {
   ClusterConfig config;
   std::vector<NodeConfig> initial_nodes;
   std::vector<std::string> machines;  // Empty in a scenario without proxies.
+  // The ballot of each node when a disk loss last emptied a majority of the managers.
+  std::map<NodeId, Ballot> ballots_at_manager_loss;
   History history;
   SimulationCounters counters;
   Status violation;
