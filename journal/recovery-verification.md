@@ -42,7 +42,7 @@ Seed numbers are omitted, because each change to the generator renumbers them.
 | 3 | A deposed primary won past a visible revert. | The model | Reverted copies counted beside a survivor that seemed complete, even if the managers had lost their state. | The same proof as for a sole survivor. |
 | 4 | `salvage` applied aborted updates, and did not list them. | 6 of 4,000 seeds, and none of the first 1,000 | A deposed primary's log ended in single-node commits, and every copy of the failure entry was gone. Only multi-node attempts were reported. | An incomplete node's commits after its last known persisted record are undecided. |
 | 5 | One stalled disk stopped a node for good. | One seed of a general search | The first fix of SIM7 required a majority of voters for a hand-over, but a voter that receives a copy reports to its primary as none. | See [SIM7](bugs/SIM7.md). |
-| 6 | A false data loss stopped an added node after the managers alone were reverted. | 4 of 2,000 seeds, minutes after the change that narrowed KB22 | A client proved a term whose failure entry only the clients still had, and the leader took the term for an abandoned one. | See [KB22](bugs/KB22.md). |
+| 6 | A false data loss stopped an added node after the managers alone were reverted. | 4 of 2,000 seeds, minutes after the change that narrowed KB22 | A client proved a term whose failure entry only the clients still had, and the leader took the term for an abandoned one. | A client proves an added node only by a data record. |
 
 156 cases on real processes compared 0.4.0 with the new rules. Each of three hosts kept running, restarted, was destroyed, or was empty or reverted.
 0.4.0 recovers from 12 in which a node now waits. In each, one disk is below its watermark, a second is faulty, and the third is not provably complete.
