@@ -82,11 +82,18 @@ void Administrator::send_request() {
   timer_.start_after(kRetryInterval, [this] { send_request(); });
 }
 
-void Administrator::declare_destroyed(const std::string& address) {
+void Administrator::declare_destroyed() {
+  ResumeNodes resume;
+  for (const Request& request : requests_) {
+    if (const auto replacement = decode_message<ReplaceReplica>(request.message)) {
+      resume.destroyed_addresses.push_back(replacement->old_address);
+    }
+  }
+  if (resume.destroyed_addresses.empty()) return;
   resume_channel_.connect(process_, manager_address_);
   resume_channel_.send(
       Hello{.cluster_id = state_.config.cluster_id, .purpose = ConnectionPurpose::kAdministration});
-  resume_channel_.send(ResumeNodes{{address}});
+  resume_channel_.send(resume);
 }
 
 void Administrator::handle_message(ByteView message) {
@@ -103,10 +110,7 @@ void Administrator::handle_message(ByteView message) {
         !(was_refusable_when_sent_ || requests_.front().may_be_refused())) {
       return state_.report_violation(make_violation("request_refused", refusal->message));
     }
-    if (const auto replacement = decode_message<ReplaceReplica>(requests_.front().message);
-        replacement && state_.scenario.replica_count > 1) {
-      declare_destroyed(replacement->old_address);
-    }
+    if (state_.scenario.replica_count > 1) declare_destroyed();
     connection_.reset();
     std::rotate(requests_.begin(), requests_.begin() + 1, requests_.end());
   }

@@ -41,8 +41,9 @@ class Administrator final : private ConnectionHandler {
   void send_manager_list(const std::vector<std::string>& addresses, Hello hello,
                          MessageType reply_type, size_t min_reply_count);
   void send_request();
-  // A restarted node needs this before the replacement of its absent replica.
-  void declare_destroyed(const std::string& address);
+  // A restarted node needs this before the replacement of its absent replica. It names the
+  // replicas of all pending replacements, because each may be a witness for the node of another.
+  void declare_destroyed();
   void handle_message(ByteView message) override;
   void handle_close(const Status& /*reason*/) override {}
 
