@@ -27,4 +27,4 @@ The kernel suspends writebacks during a truncation; see [LEASE2](LEASE2.md).
 `--client-timeout`. A mount polls each node on which it has open files ten times a second, and an `open` takes one more read.
 [mount-coherence.md](../mount-coherence.md#cost-of-the-fixes-in-040) has measurements.
 
-**Tests.** `test_mount_leases.py`, `LeaseTest`, `test_a_lock_of_another_file_refreshes_a_writable_mapping`.
+**Tests.** `test_mount_mappings.py` and `test_mount_coherence.py`. The [rebuilt mount](../mount-without-dirty-pages.md) has no leases.

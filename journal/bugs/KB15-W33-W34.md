@@ -32,4 +32,6 @@ SQLite in WAL mode did not fail after the fix of [KB14](KB14.md): four processes
 
 A write above 1,020 KiB was not atomic either. The method of [MNT5](MNT5.md) has raised that limit to 8 MiB, for callers that the mount may trace.
 
-**Tests.** `test_mount_known_bugs.py` and `LockTest.APausedHolderKeepsItsLock`, marked as expected failures.
+[mount-kernel-limits.md](../mount-kernel-limits.md) has a later check of these reasons.
+
+**Tests.** `test_mount_directories.py`, `test_mount_appends.py` and `LockTest.APausedHolderKeepsItsLock`, marked as expected failures.

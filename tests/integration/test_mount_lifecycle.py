@@ -125,7 +125,8 @@ def test_no_caller_hangs_after_the_death_of_its_mount(
 def test_the_death_of_a_mount_and_its_children_ends_a_page_fault(single_node, tmp_path):
     """An invalidation waits uninterruptibly for the locked page of the fault."""
     script = """
-        import fcntl, mmap, os, sys
+        import fcntl, mmap, os, resource, sys
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         descriptor = os.open(sys.argv[1], os.O_RDWR)
         memory = mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE)
         fcntl.flock(descriptor, fcntl.LOCK_SH)
@@ -133,7 +134,7 @@ def test_the_death_of_a_mount_and_its_children_ends_a_page_fault(single_node, tm
         exec(sys.argv[2])
     """
     path = tmp_path / "mount/file"
-    statements = ["os.write(1, memoryview(memory)[-1:])", "fcntl.flock(descriptor, fcntl.LOCK_UN)"]
+    statements = ["memory[-1]", "fcntl.flock(descriptor, fcntl.LOCK_UN)"]
     with mount_file_system(single_node, path.parent) as mount, contextlib.ExitStack() as stack:
         path.write_bytes(bytes(1 << 20))
         callers = [stack.enter_context(start_script(script, path, text)) for text in statements]
