@@ -2,6 +2,7 @@
 
 #include "base/durations.h"
 #include "mount/attributes.h"
+#include "mount/helper_service.h"
 
 namespace minitx::mount {
 namespace {
@@ -18,6 +19,8 @@ fuse_file_info make_file_info(const OpenReply& reply) {
   file.fh = reply.handle_id;
   file.direct_io = reply.is_direct ? 1 : 0;
   file.keep_cache = reply.keeps_pages ? 1 : 0;
+  // Linux 6.1 takes the inode lock for a flush, and a write that awaits the helper holds that lock.
+  file.noflush = reply.handle_id == kHelperHandleId ? 1 : 0;
   return file;
 }
 
