@@ -53,3 +53,19 @@ The same method, with 64 MiB nodes. A rate is the mean of the first three second
 | Updates per second, one replica | 61,047 (56,760 to 61,912) | 38,495 (38,424 to 38,545) |
 | `tar x`, seconds | 4.74 (4.68 to 4.92) | 5.70 (5.41 to 6.35) |
 | `ls -lR`, seconds | 2.44 (2.29 to 2.44) | 2.31 (2.27 to 2.43) |
+
+## 0.5.0
+
+Proofs for omitted points, replica watermarks and the inodes' update counts are on or near the commit path. 900511b and 4ee2d76 alternated seven times on a 32-core VM that ran nothing else,
+with `measure_scale.py --nodes 16 --replicas 3 --node-size 256MiB --clients 320 --duration 5s`. A cell is the median and the range. The changes were not measured separately here;
+[proven-watermarks](proven-watermarks.md) and [filesystem-update-counts](filesystem-update-counts.md) have their counts.
+
+| Load | 0.4.0 | 0.5.0 |
+|---|---|---|
+| 24,000 updates/s: p99, ms | 9.1 (7.9-61) | 8.7 (7.6-29) |
+| The same: the machine's CPU time per update, µs | 597 (512-609) | 605 (465-616) |
+| `--depth 8 --read-ratio 4`: updates/s | 89,000 (31,000-93,000) | 80,000 (72,000-91,000) |
+
+The open loop is unchanged. The closed loop may be 10% slower. Its ranges overlap, but the two slow runs of 0.4.0 were those in which the VM waited about 100 core-seconds for its host.
+Without such waits, 0.4.0 gave 84,000 to 93,000 in five runs. 0.5.0 gave 80,000 to 91,000 in four, and 72,000 in two, which had a quarter more server CPU time per update.
+Three earlier rounds, with fa927d2 and more waits on its side, gave 62,000 to 95,000 against 50,000 to 58,000. The cause is not known.

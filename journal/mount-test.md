@@ -59,6 +59,23 @@ A time is the median and the range in seconds. The counts are the nodes' medians
 The load makes these times weak evidence. Reading files and `git status` seemed slower, with ranges that do not overlap. So both versions then ran at once, and
 alternated eight times per workload. Reading took 2.28 (1.96-3.14) and 2.30 (1.90-2.75) s, with about 555 commits each. `git status` took 0.77 (0.43-1.03) and 0.51 (0.35-1.05) s.
 
+Three more alternating rounds compared 900511b with fa927d2 on a 32-core VM that ran nothing else. Each median of the rebuilt mount is inside or below the old range, so no workload is measurably slower, and nearly none is faster.
+
+| Workload | 0.4.0 | Rebuilt | Ratio |
+|---|---|---|---|
+| 1,000 `stat` calls of deep paths | 4.88 (4.31-4.94) | 4.50 (4.48-5.05) | 0.92 |
+| 8 processes read 100 files | 1.49 (1.32-1.53) | 1.25 (1.18-1.30) | 0.84 |
+| 1,000 `stat` calls of absent names | 3.36 (3.26-3.79) | 3.67 (3.62-3.70) | 1.09 |
+| Import 100 Python modules | 8.23 (8.11-9.06) | 8.68 (8.58-8.83) | 1.06 |
+| Write and rename 30 files of 1 MiB | 0.91 (0.87-1.16) | 1.07 (0.97-1.07) | 1.17 |
+| Create 4,000 files | 6.57 (6.25-6.92) | 6.59 (6.53-7.12) | 1.00 |
+| `ls -l` of them | 14.02 (11.49-14.08) | 13.39 (13.04-13.92) | 0.96 |
+| `du` | 3.80 (3.35-4.13) | 3.69 (3.46-3.87) | 0.97 |
+| `rsync` of 500 files | 6.65 (6.20-7.28) | 6.48 (5.89-6.69) | 0.97 |
+| `git add` and `git commit` | 15.07 (14.05-16.30) | 15.38 (15.26-15.78) | 1.02 |
+| `git status` | 1.23 (1.13-1.62) | 1.26 (1.08-1.45) | 1.02 |
+| `rm -r` | 3.57 (3.52-4.25) | 3.50 (3.38-4.68) | 0.98 |
+
 ## Memory
 
 `minitx bench populate --fill 0.82` put 10.2 million files on four nodes of 3 GiB. 24 processes listed the directories through one mount, and opened each file
