@@ -42,6 +42,9 @@ A procedure that writes to one more disk, or refuses, makes the runs differ.
 - An emptied manager took the plan from the last confirming replica, which may have missed it. It now uses the highest version among the answers.
 - The allowance of `HotWordOverloadTest`, described below, at first had no limit, so it also excused a second backlog. It is now at most 5 ms.
 - A move on etcd also needed a majority, so the loss of a host with the only manager and one of two replicas needed a salvage. 0.4.0 recovered from that without an override. Half now suffices on etcd.
+- The guess that etcd's order of the leaders also orders such moves was wrong. Two commands with disjoint halves both succeeded, and the merge of their lists would drop one move
+  (`test_disjoint_halves_approve_only_one_move_of_a_manager`). A move without a majority now first stores its address in etcd by compare-and-swap. A majority intersects every half, so it still needs no access to etcd.
+  Rejected without a test: a key in the managers' state, whose version the leader changes every 250 ms; and a lease, whose expiry cannot distinguish an interrupted move from a confirmed one.
 - 10 of 600 simulator seeds hung: the simulated operator repeated a `replace` that now needs a `resume` first.
 - The further start-up messages shifted the random numbers of `HotWordOverloadTest`, which then measured 1.46 s in place of 0.46 s. The guess of a 1 s timer was wrong.
   The fixed arrival sequence has a burst at 1.46 s that takes 18 to 23 ms, against a limit of 20 ms; 0.4.0 fails for 8 of 25 neighboring sync latencies.

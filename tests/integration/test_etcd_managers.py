@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 
 import minitx
 import pytest
@@ -275,6 +276,53 @@ def test_host_with_the_only_manager_and_one_of_two_replicas_is_replaced(
     cluster.run("replace", "--host", hosts[0], "--with", hosts[2])
     cluster.wait_until_healthy()
     cluster.run("exec", "compare 0 0 kept", "compare 1 0 kept", "write 0 0 new")
+
+
+def test_disjoint_halves_approve_only_one_move_of_a_manager(allocate_cluster, hosts, etcd_members):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:2], "--replicas", 2,
+                             "--manager-hosts", hosts[2], "--etcd", f"http://{hosts[1]}:7379")
+    cluster.run("write", 0, 0, "kept")
+    cluster.wait_until_healthy()
+    old_text = cluster.cluster_file.read_text()
+
+    def move_manager(host, check=True):
+        return cluster.run("replace", "--manager", 0, "--with", host, "--no-start", check=check)
+
+    def get_manager_address():
+        return tomllib.loads(cluster.cluster_file.read_text())["managers"][0]["address"]
+
+    cluster.stop("--manager", 0, "--kill")
+    cluster.stop("--replica", 1, "--kill")
+    move_manager(hosts[0])
+    first_address = get_manager_address()
+    cluster.stop("--replica", 0, "--kill")
+    cluster.cluster_file.write_text(old_text)
+    cluster.start("--replica", 1)
+    result = move_manager(hosts[1], check=False)
+    assert result.returncode != 0 and f"--with {hosts[0]} --no-start" in result.stderr
+    assert cluster.cluster_file.read_text() == old_text
+
+    # As after an interrupted command, neither the file nor a running replica has the first move.
+    move_manager(hosts[0])
+    assert get_manager_address() == first_address
+    move_manager(hosts[1])
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.run("exec", "compare 0 0 kept", "write 0 0 new")
+
+
+def test_only_a_move_without_a_majority_needs_etcd(allocate_cluster, hosts, etcd_members):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:2], "--replicas", 2,
+                             "--manager-hosts", hosts[0], "--etcd", f"http://{hosts[1]}:7379")
+    cluster.wait_until_healthy()
+    cluster.stop("--manager", 0, "--kill")
+    cluster.stop("--replica", 0, "--kill")
+    etcd_members[1].kill()
+    etcd_members[1].wait()
+    arguments = ["replace", "--manager", 0, "--with", hosts[2], "--no-start"]
+    assert "needs etcd" in cluster.run(*arguments, check=False).stderr
+    cluster.start("--replica", 0)
+    cluster.run(*arguments)
 
 
 def test_a_repeated_restore_is_refused_or_serves(start_cluster, allocate_cluster, hosts,

@@ -37,9 +37,10 @@ json make_put_operation(const std::string& key, const Bytes& value) {
 
 class EtcdStateStore final : public StateStore {
  public:
-  EtcdStateStore(EventLoop& loop, EtcdGateway gateway, ClusterId cluster_id)
+  EtcdStateStore(EventLoop& loop, EtcdGateway gateway, ClusterId cluster_id,
+                 std::string_view key_prefix)
       : gateway_(std::move(gateway)),
-        prefix_(fmt::format("/minitx/v1/{:016x}/", cluster_id)),
+        prefix_(fmt::format("/minitx/v1/{:016x}/{}", cluster_id, key_prefix)),
         operations_(loop, pool_) {}
 
   void load(LoadCallback callback) override {
@@ -139,11 +140,12 @@ class EtcdStateStore final : public StateStore {
 }  // namespace
 
 StatusOr<std::unique_ptr<StateStore>> create_etcd_state_store(EventLoop& loop,
-                                                              const ClusterConfig& config) {
+                                                              const ClusterConfig& config,
+                                                              std::string_view key_prefix) {
   MINITX_ASSIGN_OR_RETURN(auto gateway,
                           EtcdGateway::create(config.etcd_endpoints, config.credentials_directory));
   return std::unique_ptr<StateStore>(
-      std::make_unique<EtcdStateStore>(loop, std::move(gateway), config.cluster_id));
+      std::make_unique<EtcdStateStore>(loop, std::move(gateway), config.cluster_id, key_prefix));
 }
 
 }  // namespace minitx

@@ -13,7 +13,9 @@
 namespace minitx {
 
 // Checks config.etcd_endpoints, but does not connect yet. `loop` must outlive the store.
+// A `key_prefix`, which follows "<cluster id>/", selects a separate state with its own version.
 StatusOr<std::unique_ptr<StateStore>> create_etcd_state_store(EventLoop& loop,
-                                                              const ClusterConfig& config);
+                                                              const ClusterConfig& config,
+                                                              std::string_view key_prefix = "");
 
 }  // namespace minitx

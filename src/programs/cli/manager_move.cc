@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cli/cluster_options.h"
+#include "cli/etcd_state.h"
 #include "config/address.h"
 #include "config/text.h"
 #include "control/former_addresses.h"
@@ -58,10 +59,10 @@ Status check_manager_list(const ClusterConfig& config, const ReplicaSurvey& surv
 }
 
 // Fails unless a majority of each node `approves`. No planned node has served, so none is needed.
-// On etcd half of a node suffices: that fences the old list, and etcd orders the leaders of two
-// concurrent moves.
+// With `accepts_half`, half of a node suffices. That fences the old list, but excludes no
+// concurrent move, so it requires decide_move_in_etcd.
 Status check_node_quorums(const ClusterConfig& config, const Membership& membership,
-                          std::string_view problem,
+                          bool accepts_half, std::string_view problem,
                           absl::FunctionRef<bool(const std::string& address)> approves) {
   for (NodeId node_id = 0; node_id < config.nodes.size(); ++node_id) {
     if (node_id >= membership.nodes.size() &&
@@ -70,9 +71,8 @@ Status check_node_quorums(const ClusterConfig& config, const Membership& members
     }
     const std::vector<ReplicaConfig>& replicas = config.nodes[node_id].replicas;
     const size_t answer_count = std::ranges::count_if(replicas, approves, &ReplicaConfig::address);
-    const size_t required_count = config.etcd_endpoints.empty()
-                                      ? get_majority_count(replicas.size())
-                                      : get_blocking_count(replicas.size());
+    const size_t required_count =
+        accepts_half ? get_blocking_count(replicas.size()) : get_majority_count(replicas.size());
     if (answer_count >= required_count) continue;
     return make_error(StatusCode::kFailedPrecondition,
                       "{}: node_id={} answer_count={} required_count={}; start or repair them, and "
@@ -81,6 +81,13 @@ Status check_node_quorums(const ClusterConfig& config, const Membership& members
                       problem, node_id, answer_count, required_count);
   }
   return {};
+}
+
+Status check_answer_counts(const ClusterConfig& config, const ReplicaSurvey& survey,
+                           bool accepts_half) {
+  return check_node_quorums(
+      config, survey.membership, accepts_half, "too few replicas answer to move a manager",
+      [&](const std::string& address) { return survey.managers_by_replica.contains(address); });
 }
 
 // The file may be older than earlier moves of the manager at `index`, whose addresses the replicas
@@ -131,14 +138,40 @@ Status check_move(const ClusterConfig& config, const ManagerList& list,
     MINITX_RETURN_IF_ERROR(check_former_managers(list, survey.membership));
   }
   MINITX_RETURN_IF_ERROR(check_manager_list(config, survey));
-  return check_node_quorums(
-      config, survey.membership, "too few replicas answer to move a manager",
-      [&](const std::string& address) { return survey.managers_by_replica.contains(address); });
+  return check_answer_counts(config, survey, /*accepts_half=*/!config.etcd_endpoints.empty());
+}
+
+// Stores the new address of the manager at `index` in etcd, and returns it. If `config` does not
+// know the address that the previous command stored, the other half of the replicas may have
+// approved it. A move to the same host then returns that address, and any other move fails.
+StatusOr<std::string> decide_move_in_etcd(const ClusterConfig& config, size_t index) {
+  std::string address = config.managers[index].address;
+  const auto make_changes = [&](const StateValues& values) -> StatusOr<StateValues> {
+    const auto entry = values.find("address");
+    if (entry != values.end() && !is_listed(config.managers, entry->second) &&
+        std::ranges::count(list_processes(config), entry->second, &ClusterProcess::address) == 0) {
+      if (get_address_host(entry->second) != get_address_host(address)) {
+        return make_error(StatusCode::kFailedPrecondition,
+                          "another command has moved the manager: address={}; install its "
+                          "cluster.toml, or first complete that move with `minitx replace "
+                          "--manager {} --with {} --no-start`, even if that host is lost",
+                          entry->second, index, get_address_host(entry->second));
+      }
+      address = entry->second;
+    }
+    return StateValues{{"address", address}};
+  };
+  const Status status =
+      update_etcd_values(config, fmt::format("manager-moves/{}/", index), make_changes);
+  if (status.ok()) return address;
+  return make_error(status.code(),
+                    "a move with half of a node's replicas needs etcd's approval: {}",
+                    status.message());
 }
 
 // Returns the number of replicas that have not synced `list`.
 StatusOr<size_t> request_approval(AdministrationClient& client, const ManagerList& list,
-                                  const ReplicaSurvey& survey) {
+                                  const ReplicaSurvey& survey, bool accepts_half) {
   const ClusterConfig& config = client.get_config();
   if (config.etcd_endpoints.empty()) MINITX_RETURN_IF_ERROR(request_consensus(client, list));
   SetManagers request{list.addresses, list.former_addresses};
@@ -147,9 +180,10 @@ StatusOr<size_t> request_approval(AdministrationClient& client, const ManagerLis
     auto answers = client.announce_managers(request);
     const size_t missing_count = std::erase_if(
         answers, [](const auto& answer) { return answer.second.role == ReplicaRole::kDown; });
-    const Status status = check_node_quorums(
-        config, survey.membership, "too few replicas have stored the move of the manager",
-        [&](const std::string& address) { return answers.contains(address); });
+    const Status status =
+        check_node_quorums(config, survey.membership, accepts_half,
+                           "too few replicas have stored the move of the manager",
+                           [&](const std::string& address) { return answers.contains(address); });
     if (status.ok()) return missing_count;
     if (attempt_count == kMaxAnnouncementCount) return status;
   }
@@ -164,18 +198,24 @@ StatusOr<bool> move_manager(MembershipEditor& editor, MovePlanner& planner, Clus
   const AddressAllocator allocate_address =
       skip_ports(editor.create_allocator(), split_address(manager.address)->port);
   ClusterConfig config = editor.get_config();
-  MINITX_ASSIGN_OR_RETURN(const ReplicaConfig destination,
+  MINITX_ASSIGN_OR_RETURN(ReplicaConfig destination,
                           planner.plan_move(config, manager, allocate_address, data_directory));
   config.managers[manager.index].address = destination.address;
   config.managers[manager.index].data_directory = destination.data_directory;
   record_former_addresses(manager.index, manager.address, survey, config.managers);
   MINITX_RETURN_IF_ERROR(editor.validate_change(config));
-  const ManagerList list = make_manager_list(config.managers);
-  MINITX_RETURN_IF_ERROR(check_move(editor.get_config(), list, survey));
+  MINITX_RETURN_IF_ERROR(
+      check_move(editor.get_config(), make_manager_list(config.managers), survey));
   // The move cannot be undone, so it does not start if the file cannot be written.
   MINITX_RETURN_IF_ERROR(editor.save_nodes(config.nodes));
+  const bool lacks_majority = !check_answer_counts(config, survey, /*accepts_half=*/false).ok();
+  if (lacks_majority) {
+    MINITX_ASSIGN_OR_RETURN(destination.address, decide_move_in_etcd(config, manager.index));
+    config.managers[manager.index].address = destination.address;
+  }
   MINITX_ASSIGN_OR_RETURN(const size_t missing_count,
-                          request_approval(editor.get_client(), list, survey));
+                          request_approval(editor.get_client(), make_manager_list(config.managers),
+                                           survey, /*accepts_half=*/lacks_majority));
   MINITX_RETURN_IF_ERROR(editor.save_managers(config.managers));
   record_move(manager, destination);
   if (missing_count > 0) {

@@ -7,7 +7,8 @@
 namespace minitx::cli {
 
 // A majority of every node must sync the new list, because the old managers may still run behind a
-// partition. Returns whether the new manager has started. It needs no copy of the old directory.
+// partition. Half suffices for a move that etcd has decided. Returns whether the new manager has
+// started. It needs no copy of the old directory.
 StatusOr<bool> move_manager(MembershipEditor& editor, MovePlanner& planner, ClusterProcess manager,
                             const std::string& data_directory);
 
