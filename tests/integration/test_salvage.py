@@ -108,6 +108,9 @@ def test_report_names_every_partial_update_of_an_old_survivor(start_cluster, all
         }
 
     assert partial_indexes and partial_indexes == list_reported_indexes("partial")
+    assert all(
+        each["missing_node_ids"] == [1] for each in report["attempts"] if each["kind"] == "partial"
+    )
     # Votes make an update durable, so its other nodes may have crashed without a commit record.
     reported_indexes = partial_indexes | list_reported_indexes("undecided")
     for index in set(load.durable_indexes) - whole_indexes:

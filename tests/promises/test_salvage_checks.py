@@ -10,12 +10,18 @@ from promises.model import Model
 NODES = [{"node_id": 0, "is_complete": True}, {"node_id": 1, "is_complete": False}]
 RANGE = {"node_id": 1, "offset": layout.get_slot_offset(0), "length": 1}
 ATTEMPT = {"kind": "undecided", "missing_node_ids": [], "ranges": [RANGE]}
+OTHER_NODE_ATTEMPT = ATTEMPT | {"ranges": [RANGE | {"node_id": 2}]}
 
 
 @pytest.mark.parametrize("status, applied_nodes, attempts, is_before_copy, expected_checks", [
     ("committed", [0], [], False, []),
     ("committed", [0], [ATTEMPT], True, ["salvage_durable"]),
     ("committed", [0], [ATTEMPT | {"missing_node_ids": [0]}], True, []),
+    ("committed", [], [ATTEMPT | {"missing_node_ids": [0]}], True, ["salvage_durable"]),
+    ("committed", [0], [ATTEMPT | {"missing_node_ids": [1]}], True, ["salvage_durable"]),
+    ("committed", [1], [ATTEMPT | {"missing_node_ids": [1]}], True, ["salvage_durable"]),
+    ("committed", [1], [ATTEMPT | {"missing_node_ids": [2]}], False, ["salvage_unlisted"]),
+    ("committed", [1], [OTHER_NODE_ATTEMPT], False, ["salvage_unlisted"]),
     ("committed", [1], [], False, ["salvage_unlisted"]),
     ("committed", [1], [ATTEMPT], False, []),
     ("aborted", [0, 1], [], False, ["salvage_unlisted"]),

@@ -8,31 +8,49 @@ from promises.checks.violation import Violation
 from promises.history import History, Operation, get_modified_nodes
 
 
-def is_listed(operation: Operation, attempts: list[Any]) -> bool:
-    """Whether one of the attempts writes the byte with the operation's marker."""
+def get_marker_nodes(operation: Operation, attempt: Any) -> set[int]:
+    """Returns the nodes on which the attempt writes the byte with the operation's marker."""
     offset = layout.get_slot_offset(operation.session_id) + operation.sequence // 8
-    return any(
-        0 <= offset - each["offset"] < each["length"]
-        for attempt in attempts for each in attempt["ranges"]
+    return {
+        each["node_id"] for each in attempt["ranges"]
+        if 0 <= offset - each["offset"] < each["length"]
+    }
+
+
+def matches_operation(operation: Operation, attempt: Any) -> bool:
+    """Eight operations share a marker byte, and only their nodes can distinguish them here."""
+    marker_ids = get_marker_nodes(operation, attempt)
+    return (
+        bool(marker_ids) and marker_ids.issubset(get_modified_nodes(operation.items))
+        and {item.node_id for item in operation.items}.issuperset(attempt["missing_node_ids"])
+    )
+
+
+def is_undecidable(operation: Operation, attempt: Any, missing_ids: set[int]) -> bool:
+    """A participant that has dropped a commit looks like one that never voted.
+
+    It still holds its part, so `missing_ids` may only name nodes whose vote the attempt lists.
+    """
+    return (
+        attempt["kind"] == "undecided" and bool(attempt["missing_node_ids"])
+        and missing_ids.isdisjoint(attempt["missing_node_ids"])
+        and missing_ids <= get_marker_nodes(operation, attempt)
     )
 
 
 def check_lossy_salvage(history: History, report: Any, copy_time: float) -> Iterator[Violation]:
     """`history` ends in the salvaged state. No source disk is older than `copy_time`."""
     complete_ids = {node["node_id"] for node in report["nodes"] if node["is_complete"]}
-    # A participant that has dropped a commit looks like one that never voted.
-    undecidable_attempts = [
-        attempt for attempt in report["attempts"]
-        if attempt["kind"] == "undecided" and attempt["missing_node_ids"]
-    ]
     for operation in history.iterate_operations():
         marked_ids = set(operation.marked_nodes)
         missing_ids = set(get_modified_nodes(operation.items)) - marked_ids
         is_durable = operation.status == "committed" and operation.is_durable
         is_stored = is_durable and operation.durable_time < copy_time
-        if is_stored and missing_ids and not is_listed(operation, undecidable_attempts):
+        attempts = [each for each in report["attempts"] if matches_operation(operation, each)]
+        is_exempt = any(is_undecidable(operation, each, missing_ids) for each in attempts)
+        if is_stored and missing_ids and not is_exempt:
             yield Violation("salvage_durable", "the disks hold this update in full", [operation])
-        if is_listed(operation, report["attempts"]):
+        if attempts:
             continue
         if missing_ids & complete_ids and (is_durable or marked_ids):
             yield Violation("salvage_unlisted", "a complete node lacks this update", [operation])

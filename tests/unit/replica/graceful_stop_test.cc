@@ -81,7 +81,7 @@ TEST_F(GracefulLeaderStopTest, ManagerStartsNoFailbackWhileItStops) {
   wait_until_healthy();
   const Ballot ballot = get_node_status().ballot;
   world_.run_for(manager_options_.failback_delay - manager_options_.stop_poll_interval / 2);
-  stop_gracefully(get_manager());
+  stop_gracefully(get_leading_manager());
   EXPECT_EQ(get_replica(1).get_status().ballot, ballot);
   expect_service_without_loss();
 }

@@ -41,15 +41,20 @@ class LostAbortTest : public RecoveryCluster {
     const SimulatedDisk::Snapshot old_disk = abort_update_and_crash(is_manager_a_witness);
     get_replica(0).disk.restore_snapshot();
     get_replica(1).disk.restore_snapshot(old_disk);
+    start_all_except_first_replica();
+  }
+
+  void start_all_except_first_replica() {
     for (TestMachine& machine : machines_) {
       if (&machine != &get_replica(0)) start_machine(machine);
     }
   }
 
   void expect_refusal_and_an_undecided_attempt() {
-    EXPECT_THAT(
-        salvage_after_refusal().plan.attempts,
-        testing::ElementsAre(testing::Field(&AttemptReport::kind, AttemptDoubt::kUndecided)));
+    const SalvageResult default_result = salvage_after_refusal();
+    EXPECT_THAT(default_result.plan.attempts, testing::ElementsAre(testing::Field(
+                                                  &AttemptReport::kind, AttemptDoubt::kUndecided)));
+    EXPECT_EQ(default_result.read_counter(0), default_result.read_counter(1));
     const SalvageResult result = salvage_cluster({.aborts_undecided = true});
     for (const NodeId node_id : {0, 1}) EXPECT_EQ(result.read_counter(node_id), 0);
   }
@@ -67,6 +72,16 @@ TEST_F(LostAbortTest, RevertedDiskWithoutAWitnessCommitsNoAbortedUpdate) {
   EXPECT_KNOWN_BUG("FORCE1", EXPECT_EQ(counter, 0));
 }
 
+TEST_F(LostAbortTest, ManagerCrashAfterThePromotionCommitsNoAbortedUpdate) {
+  abort_update_and_crash(/*is_manager_a_witness=*/false);
+  start_all_except_first_replica();
+  expect_resume({&get_replica(0)});
+  wait_until([&] { return get_replica(1).get_status().role == ReplicaRole::kPrimary; });
+  get_manager().lose_power();
+  start_machine(get_manager());
+  for (const NodeId node_id : {0, 1}) EXPECT_EQ(read_counter(node_id), 0);
+}
+
 TEST_F(LostAbortTest, LastDiskCommitsNoAbortedUpdate) {
   abort_update_and_crash(/*is_manager_a_witness=*/false);
   for (const size_t index : {0, 1}) get_replica(index).disk.restore_snapshot();
@@ -79,6 +94,9 @@ TEST_F(LostAbortTest, LastDiskCommitsNoAbortedUpdate) {
 
 class DeposedPrimaryTest : public RecoveryCluster {
  protected:
+  // Only the aborted update writes this offset, which identifies it in a salvage report.
+  static constexpr uint64_t kMarkerOffset = 64;
+
   // Replica 0 stops with an update in its log that the client then learns to be aborted.
   DeposedPrimaryTest() {
     start_cluster(3);
@@ -86,7 +104,8 @@ class DeposedPrimaryTest : public RecoveryCluster {
     for (const size_t index : {1, 2}) {
       world_.get_network().partition_hosts(get_replica(0).address, get_replica(index).address);
     }
-    const TransactionResult result = execute(Minitransaction().add(0, 0, 100), {.timeout = 50ms});
+    const TransactionResult result =
+        execute(Minitransaction().add(0, 0, 100).add(0, kMarkerOffset, 1), {.timeout = 50ms});
     EXPECT_EQ(result.status.code(), StatusCode::kOutcomeUnknown);
     get_replica(0).kill();
     std::optional<TransactionResult> outcome;
@@ -103,7 +122,7 @@ TEST_F(DeposedPrimaryTest, SalvageDoesNotApplyAnAbortedUpdate) {
   EXPECT_EQ(salvage_after_refusal().read_counter(), 1);
 }
 
-// No surviving disk knows of the abort, so the salvage can only report the node as incomplete.
+// No surviving disk knows of the abort, so the salvage can only report the update as undecided.
 TEST_F(DeposedPrimaryTest, NodeWithoutAnyCopyOfItsFailureEntryServesNoAbortedUpdate) {
   coordinator_.reset();
   get_manager().kill();
@@ -113,7 +132,12 @@ TEST_F(DeposedPrimaryTest, NodeWithoutAnyCopyOfItsFailureEntryServesNoAbortedUpd
   expect_refusal();
   replace_client();
   EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8)).committed);
-  EXPECT_FALSE(salvage_cluster().plan.nodes[0].is_complete());
+  const SalvagePlan plan = salvage_cluster().plan;
+  EXPECT_FALSE(plan.nodes[0].is_complete());
+  const auto writes_marker = testing::Contains(testing::Field(&NodeRange::offset, kMarkerOffset));
+  EXPECT_THAT(plan.attempts, testing::Contains(testing::AllOf(
+                                 testing::Field(&AttemptReport::kind, AttemptDoubt::kUndecided),
+                                 testing::Field(&AttemptReport::ranges, writes_marker))));
 }
 
 }  // namespace

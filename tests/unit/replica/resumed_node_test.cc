@@ -1,7 +1,9 @@
 // What a node keeps after `resume`, also if its election is slow, interrupted or repeated.
 #include <gmock/gmock.h>
 
+#include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
+#include "unit/safety_rules.h"
 
 namespace minitx {
 namespace {
@@ -52,6 +54,45 @@ TEST_F(ResumedNodeTest, LaggingReplicaDoesNotWinWhileABetterOneIsSlow) {
   get_replica(1).process->resume();
   EXPECT_EQ(salvage_after_refusal({.destroyed_addresses = {get_replica(4).address}}).read_counter(),
             1);
+}
+
+SAFETY_RULE_TEST_F(ResumedNodeTest, ResumeWaitsForTheSlowReplicaWithTheBestLog,
+                   SafetyRule::kBestLogElection) {
+  start_cluster(5);
+  for (const size_t index : {0, 2}) get_replica(index).kill();
+  increment_counter();
+  kill_replicas();
+  get_replica(3).disk.restore_snapshot();
+  for (const size_t index : {0, 1, 2, 3}) start_machine(get_replica(index));
+  wait_until_operator_is_needed();
+  get_replica(1).process->pause();
+  EXPECT_FALSE(resume_without({&get_replica(4)}).ok());
+  // The manager polls the replicas before it replies, so the pause must end during the request.
+  world_.schedule_task(200ms, [this] { get_replica(1).process->resume(); });
+  EXPECT_EQ(resume_without({&get_replica(4)}).message(), "");
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(ResumedNodeTest, RevertedManagerResumesNoDeposedPrimary) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(3s);
+  const SimulatedDisk::Snapshot old_state = get_manager().disk.take_snapshot();
+  for (const TestMachine* peer : {&get_manager(), &get_replica(1), &get_replica(2)}) {
+    world_.get_network().partition_hosts(get_replica(0).address, peer->address);
+  }
+  world_.get_network().partition_hosts(get_replica(0).address, client_process_.get_host_name());
+  world_.run_for(10s);
+  increment_counter();
+  replace_client();
+  for (const size_t index : {1, 2}) restart_on_snapshot(get_replica(index), {});
+  restart_on_snapshot(get_manager(), old_state);
+  world_.get_network().get_options().reset_after_partition_probability = 1;
+  world_.get_network().heal_partitions();
+  wait_until_operator_is_needed();
+  const Status status = resume_without({&get_replica(1), &get_replica(2)});
+  const bool serves_old_counter = status.ok() && read_counter() == 1;
+  EXPECT_KNOWN_BUG("KB7(a)", EXPECT_FALSE(serves_old_counter));
 }
 
 TEST_F(ResumedNodeTest, ManagerCrashAfterThePromotionLosesNothing) {

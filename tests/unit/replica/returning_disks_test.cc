@@ -70,8 +70,10 @@ class ReturningDisksTest : public RecoveryCluster {
   // The disks do not show the abort, so the salvage must name the attempt, and abort it on request.
   void expect_salvage_reports_the_update(uint64_t previous_counter = 0) {
     SalvageChoices choices = choose_first_replicas();
+    const SalvageResult default_result = salvage_after_refusal(choices);
+    EXPECT_EQ(default_result.read_counter(0), default_result.read_counter(1));
     // The report also has the commits that a failure entry of the other history has lost.
-    const std::vector<AttemptReport> attempts = salvage_after_refusal(choices).plan.attempts;
+    const std::vector<AttemptReport>& attempts = default_result.plan.attempts;
     EXPECT_THAT(attempts,
                 testing::Each(testing::Field(&AttemptReport::kind, AttemptDoubt::kUndecided)));
     choices.aborts_undecided = true;
