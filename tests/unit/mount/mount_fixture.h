@@ -41,6 +41,8 @@ class MountFixture : public fs::FileSystemFixture {
   }
   ~MountFixture() override {
     while (!server_.context.requests.is_empty()) cluster_.poll(1ms);
+    // A fetch can outlive the request that started it.
+    cluster_.run_for(kernel_.fetch_delay + 1ms);
   }
 
   template <typename Service, typename... Parameters>
