@@ -21,3 +21,8 @@ Independent model-run tests also reported these from reading the code. They are 
 - After a restore of etcd, a replaced manager might lead again.
 - A mount might reply to a delayed create with a size from before another mount's write. Pauses, slow disks and partitions did not show it.
 - `register_large_update` ignores the cost of add and maximize items, which might break the 200 ms. Twelve crashes did not show it.
+
+## Failovers under concurrent large reads
+
+In one run of `scripts/test`, `test_concurrent_large_reads` with 48 reads of 16 MiB saw three failovers within 4 s, each after followers found the primary silent. Every answer was right, but needed a second or third attempt.
+The sanitizer build and clang-tidy were running. It did not recur in 53 runs on a busy machine, nor show in 54 of 900511b beside them. Why the primary stalled is not known; slow page faults for the reply buffers are a guess.

@@ -82,6 +82,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [END1](END1.md) | a writeback that had timed out overwrote a later synced write |
 | [END2](END2.md) | an unlock through a read-only descriptor reported no failed writeback |
 | [END3](END3.md) | one writeback that had timed out blocked every unlock of its mount |
+| [EOF1](EOF1.md) | a `splice` beside appends reported a false end of file (open) |
 | [ETCD1](ETCD1.md) | on etcd, `restore` accepted a target that had served from another backup |
 | [ETCD2](ETCD2.md) | on etcd, a cut-off standby took the leadership from a leader with more replicas |
 | [ETCD3](ETCD3.md) | on etcd, a replaced leader that keeps half of the nodes stays the leader (open) |

@@ -81,18 +81,25 @@ def test_every_kind_of_read_sees_each_update(file_paths, tmp_path, read, writer_
 @pytest.mark.parametrize("mode", [0o644, 0o444], ids=oct)
 def test_a_read_that_races_an_append_returns_no_zeros(file_paths, read, mode):
     left, right = file_paths
+    empty_read_offsets = []
 
     def read_tails(_):
         with open_descriptor(left) as reader:
             for _ in range(200):
-                data = read(reader, 8192, max(os.fstat(reader).st_size - 100, 0))
-                assert set(data) == {ord("x")}
+                offset = max(os.fstat(reader).st_size - 100, 0)
+                data = read(reader, 8192, offset)
+                if not data and read is read_with_splice:
+                    empty_read_offsets.append(offset)
+                else:
+                    assert set(data) == {ord("x")}
 
     with open(right, "ab", buffering=0) as appender:
         appender.write(b"x")
         right.chmod(mode)
         with repeat_in_background(lambda _: appender.write(b"xxx")), ThreadPoolExecutor() as pool:
             list(pool.map(read_tails, range(4)))
+    with expect_known_bug("EOF1", is_race=True):
+        assert not empty_read_offsets
 
 
 @pytest.mark.parametrize("mode", [0o644, 0o444], ids=oct)
