@@ -25,4 +25,5 @@ Independent model-run tests also reported these from reading the code. They are 
 ## Failovers under concurrent large reads
 
 In one run of `scripts/test`, `test_concurrent_large_reads` with 48 reads of 16 MiB saw three failovers within 4 s, each after followers found the primary silent. Every answer was right, but needed a second or third attempt.
-The sanitizer build and clang-tidy were running. It did not recur in 53 runs on a busy machine, nor show in 54 of 900511b beside them. Why the primary stalled is not known; slow page faults for the reply buffers are a guess.
+The sanitizer build and clang-tidy were running. It did not recur in 53 runs on a busy machine, nor show in 54 of 900511b beside them. The next full run failed likewise, with 48 clients.
+Why the primary stalled is not known; slow page faults for the reply buffers are a guess. That test ran just as 64 compiler processes started, so `scripts/test` now starts them after pytest. The test is unchanged, and the stall is not fixed.
