@@ -24,6 +24,13 @@ Independent model-run tests also reported these from reading the code. They are 
 
 ## Failovers under concurrent large reads
 
-In one run of `scripts/test`, `test_concurrent_large_reads` with 48 reads of 16 MiB saw three failovers within 4 s, each after followers found the primary silent. Every answer was right, but needed a second or third attempt.
-The sanitizer build and clang-tidy were running. It did not recur in 53 runs on a busy machine, nor show in 54 of 900511b beside them. The next full run failed likewise, with 48 clients.
-Why the primary stalled is not known; slow page faults for the reply buffers are a guess. That test ran just as 64 compiler processes started, so `scripts/test` now starts them after pytest. The test is unchanged, and the stall is not fixed.
+`test_concurrent_large_reads` with three replicas and 48 reads of 16 MiB failed in three consecutive runs of `scripts/test` on an otherwise idle machine. Followers found the primary silent, so
+it failed over several times. Every answer was right, but needed up to seven attempts. This looks like a regression, whose cause is not known.
+
+| Experiment | 900511b | d36598d |
+|---|---|---|
+| `pytest -n8 --dist loadgroup tests/integration/test_address_space.py tests/integration/test_backpressure.py` on an idle machine | 0 of 2 runs fail | 2 of 2 fail |
+| The one case alone, on a busy machine | 0 of 54 | 0 of 53 |
+| All large reads, with memory whose first use costs 2 s per GiB | 0 of 2 | Not run |
+
+The first guess was the sanitizer build and clang-tidy, which start just before that test. Starting them after pytest did not help, and was undone.
