@@ -21,7 +21,8 @@ bool is_client_connection(const Connection& connection, const Hello& hello) {
     default:
       return hello.purpose == ConnectionPurpose::kClient ||
              hello.purpose == ConnectionPurpose::kBallotCheck ||
-             hello.purpose == ConnectionPurpose::kRelayedClient;
+             hello.purpose == ConnectionPurpose::kRelayedClient ||
+             hello.purpose == ConnectionPurpose::kWitness;
   }
 }
 

@@ -22,8 +22,7 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
                       kProtocolVersion);
   }
   const std::optional<Hello> hello = decode_message<Hello>(message);
-  if (!hello || hello->magic != kProtocolMagic ||
-      hello->purpose > ConnectionPurpose::kRelayedControl) {
+  if (!hello || hello->magic != kProtocolMagic || hello->purpose > ConnectionPurpose::kWitness) {
     return make_error(StatusCode::kInvalidArgument, "malformed hello: message_bytes={}",
                       message.size());
   }
@@ -37,7 +36,8 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
                                   hello->purpose == ConnectionPurpose::kSubscriber ||
                                   hello->purpose == ConnectionPurpose::kLeaderWatch ||
                                   hello->purpose == ConnectionPurpose::kBallotCheck ||
-                                  hello->purpose == ConnectionPurpose::kRelayedClient;
+                                  hello->purpose == ConnectionPurpose::kRelayedClient ||
+                                  hello->purpose == ConnectionPurpose::kWitness;
   if (!is_open_to_clients && connection.get_peer_credential() != Credential::kCluster) {
     return make_error(StatusCode::kPermissionDenied,
                       "the connection requires the cluster credential: purpose={}",
