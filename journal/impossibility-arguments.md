@@ -56,7 +56,7 @@ stopped a node that had lost nothing. One of 12,000 simulator seeds showed it (`
 | A stall that starts after the last sync | The proof holds. |
 | A partition alone | The issue was wrong. A majority has the record in memory, and syncs it without a further message (`PowerFailureAfterAPartitionUndoesNoEarlyResult`). |
 | A partition that leaves a follower with a slow or stalled disk | Fixed. The primary knew that disk's latency, but used only the past syncs of the majority. Each heartbeat now takes the latency of the reachable majority (`SlowMajorityTest`). The two heartbeats that detect a partition remain, like an unforeseen stall. |
-| A burst on a disk below about 20 MiB/s | Fixable, not fixed. The 4 MiB could start small and follow the measured write rate. Updates pause at that limit, so a wrong estimate costs throughput, and the change needs benchmarks. The simulated disk has no bandwidth, so no test shows the case. |
+| A burst on a disk below about 20 MiB/s | Fixed. The 4 MiB [follows the measured write rate](early-backlog-limit.md) (`SlowDiskBurstTest`). |
 
 ## KB17: a stopped clock
 

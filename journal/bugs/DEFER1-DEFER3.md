@@ -15,3 +15,5 @@ The limit is a constant, so the first burst on a disk below about 20 MiB/s still
 **Cost.** Early multi-node results stop at 2 MiB of unpersisted votes; not measured.
 
 **Test.** `LogBacklogTest`.
+
+**Outcome.** The limit now [follows the measured write rate](../early-backlog-limit.md), which fixes that burst.

@@ -38,7 +38,7 @@ Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& 
   copy_.get_log().append_record(last_lsn_, payload.size(),
                                 [&](char* output) { payload.copy(output, payload.size()); });
   copy_.flush_log();
-  commit_groups_.push_back({last_lsn_, scheduler_.get_time()});
+  commit_groups_.push_back({last_lsn_, scheduler_.get_time(), payload.size()});
 }
 
 void Primary::update_followers(const NodeConfig& node) {
@@ -95,7 +95,11 @@ void Primary::flush_log() {
 }
 
 void Primary::handle_sealed_batch(ByteView batch) {
-  unpersisted_bytes_.add_bytes(get_batch_header(batch).get_last_lsn(), batch.size());
+  const BatchHeader header = get_batch_header(batch);
+  unpersisted_bytes_.add_bytes(header.get_last_lsn(), batch.size());
+  if (!commit_groups_.empty() && header.first_lsn <= commit_groups_.back().last_lsn) {
+    commit_groups_.back().sealed_bytes += batch.size();
+  }
   for (const auto& link : links_) link->handle_sealed_batch(batch);
 }
 
@@ -129,6 +133,22 @@ void Primary::raise_sync_latency(Duration latency) {
   }
 }
 
+void Primary::remove_commit_groups(Lsn persisted_lsn) {
+  const TimePoint now = scheduler_.get_time();
+  const Duration max_latency = now - get_oldest_unpersisted_time();
+  uint64_t byte_count = 0;
+  while (!commit_groups_.empty() && commit_groups_.front().last_lsn <= persisted_lsn) {
+    const Duration latency = now - commit_groups_.front().start_time;
+    sync_latency_.add_sample(latency);
+    raise_sync_latency(latency);
+    byte_count += commit_groups_.front().sealed_bytes;
+    commit_groups_.pop_front();
+  }
+  if (byte_count == 0) return;
+  backlog_limit_.add_sample(byte_count, max_latency, now);
+  if (lazy_flush_timer_.is_pending()) schedule_lazy_flush();
+}
+
 void Primary::update_positions() {
   confirmed_read_round_ =
       std::max(confirmed_read_round_,
@@ -141,13 +161,7 @@ void Primary::update_positions() {
     start_record_reader_.reset();
     copy_.raise_persisted_lsn(synced_lsn);
     unpersisted_bytes_.release_bytes(synced_lsn);
-    while (!commit_groups_.empty() && commit_groups_.front().last_lsn <= synced_lsn) {
-      const Duration latency = scheduler_.get_time() - commit_groups_.front().start_time;
-      sync_latency_.add_sample(latency);
-      raise_sync_latency(latency);
-      commit_groups_.pop_front();
-      if (lazy_flush_timer_.is_pending()) schedule_lazy_flush();
-    }
+    remove_commit_groups(synced_lsn);
   }
   if (is_handing_over_) check_hand_over();
   observer_.handle_log_progress();
@@ -239,6 +253,7 @@ void Primary::predict_sync_latency() {
   if (latencies.size() < majority_count || latencies.size() > links_.size()) return;
   std::ranges::sort(latencies);
   raise_sync_latency(latencies[majority_count - 1]);
+  backlog_limit_.add_sample(0, latencies[majority_count - 1], scheduler_.get_time());
 }
 
 // Returns whether a follower could win without a further read of this replica's disk. Unless the

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "node/replicated_log.h"
+#include "replica/backlog_limit.h"
 #include "replica/follower_link.h"
 
 namespace minitx {
@@ -73,6 +74,9 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Lsn get_persisted_lsn() const override { return copy_.get_persisted_lsn(); }
   TimePoint get_oldest_unpersisted_time() const override;
   Duration get_sync_latency() const override { return sync_latency_.get_value(); }
+  uint64_t get_backlog_limit() const override {
+    return backlog_limit_.get_byte_count(scheduler_.get_time());
+  }
   ReadTicket register_read() override;
   bool is_read_confirmed(ReadTicket ticket) override;
   bool has_quorum() const override;
@@ -85,6 +89,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   struct CommitGroup {
     Lsn last_lsn;
     TimePoint start_time;
+    uint64_t sealed_bytes = 0;
   };
 
   Lsn get_retained_lsn() const override;
@@ -103,6 +108,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   void flush_log();
   Lsn update_own_synced_lsn();
   void raise_sync_latency(Duration latency);
+  void remove_commit_groups(Lsn persisted_lsn);
   void update_positions();
   void predict_sync_latency();
   void check_hand_over();
@@ -127,6 +133,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   std::deque<CommitGroup> commit_groups_;
   ByteWindow unpersisted_bytes_;
   SmoothedDuration sync_latency_;
+  BacklogLimit backlog_limit_;
   // Since a successor has had a better disk.
   uint32_t stalled_heartbeat_count_ = 0;
   bool requests_hand_over_ = false;

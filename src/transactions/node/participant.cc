@@ -159,6 +159,7 @@ void Participant::update_membership(const Membership& membership) {
 }
 
 void Participant::handle_log_progress() {
+  context_.speculation.handle_log_progress();
   if (std::exchange(awaits_announcement_, false)) handle_image_progress();
   // A checkpoint may follow any growth of the log, and its snapshot is one step. So are the commits
   // of all open votes, if their decisions arrive together.

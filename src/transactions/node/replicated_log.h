@@ -52,6 +52,8 @@ class ReplicatedLog {
   virtual TimePoint get_oldest_unpersisted_time() const = 0;
   // Returns the smoothed time from the append of an immediate record to its persistence.
   virtual Duration get_sync_latency() const = 0;
+  // Returns how many bytes the log has shown that it can persist in time for an early result.
+  virtual uint64_t get_backlog_limit() const = 0;
 
   // Call after a read, before its reply. Tickets never decrease, and are not 0.
   virtual ReadTicket register_read() = 0;

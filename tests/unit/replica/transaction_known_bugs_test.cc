@@ -71,21 +71,6 @@ TEST_F(TransactionKnownBugTest, CrashAfterADiskStallUndoesNoOldAcknowledgment) {
   EXPECT_KNOWN_BUG("KB18", EXPECT_EQ(rollback_count_, 0));
 }
 
-TEST_F(TransactionKnownBugTest, CrashAfterABurstOnASlowDiskUndoesNoOldAcknowledgment) {
-  start_cluster(1);
-  increment_counter();
-  get_replica(0).disk.get_options().write_latency_per_kibibyte = 1ms;
-  ASSERT_TRUE(
-      execute(Minitransaction().write(0, 8, Bytes(400 << 10, 'x')), {Acknowledgment::kEarly})
-          .committed);
-  world_.run_for(300ms);
-  get_replica(0).lose_power();
-  start_machine(get_replica(0));
-  wait_until_healthy();
-  world_.run_for(1s);
-  EXPECT_KNOWN_BUG("KB18", EXPECT_EQ(rollback_count_, 0));
-}
-
 TEST_F(TransactionKnownBugTest, StoppedClockGivesNoEarlyResultThatIsAlreadyLost) {
   start_cluster(1);
   Client& client = connect_client();

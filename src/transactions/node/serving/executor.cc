@@ -36,6 +36,15 @@ size_t get_integer_cost(const Prepare& prepare) {
   return kIntegerCostBytes * std::ranges::count_if(prepare.items, is_integer_item);
 }
 
+// Each allocated bit is a modification of its own.
+size_t count_modifications(const Prepare& prepare) {
+  size_t count = 0;
+  for (const PrepareItem& item : prepare.items) {
+    count += item.kind == ItemKind::kAllocate ? item.operand : is_modification(item.kind);
+  }
+  return count;
+}
+
 // Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
 // member directly follows its leader's.
 Priority get_queue_priority(const Request& waiter) {
@@ -283,11 +292,11 @@ bool Executor::check_preconditions(Request& request) {
 
 void Executor::register_large_update(Request& request) {
   if (request.is_large_update) return;
-  size_t byte_count = get_page_fault_cost(request.prepare);
-  if (request.prepare.is_update) {
-    byte_count += count_logged_bytes(request);
-  }
-  request.is_large_update = byte_count > kMaxSmallUpdateBytes;
+  const size_t logged_bytes = request.prepare.is_update ? count_logged_bytes(request) : 0;
+  request.is_large_update =
+      get_page_fault_cost(request.prepare) + logged_bytes > kMaxSmallUpdateBytes ||
+      logged_bytes + count_modifications(request.prepare) * kModificationBytes >
+          context_.speculation.get_backlog_limit();
   if (request.is_large_update) context_.speculation.begin_large_update();
 }
 
@@ -302,7 +311,7 @@ void Executor::release_commit_bytes(Request& request) {
 
 // A read needs no working disk, and waits only while that can keep the bound of P4.
 bool Executor::awaits_early_results(const Request& request) {
-  if (request.prepare.is_update && context_.speculation.are_updates_paused()) return true;
+  if (request.prepare.is_update && !context_.speculation.admit_update()) return true;
   if (!request.is_large_update || !context_.speculation.is_draining()) return false;
   if (request.prepare.is_update) return true;
   const TimePoint deadline = request.arrival_time + 2 * kSpeculationLimit;

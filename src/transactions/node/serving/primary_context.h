@@ -21,9 +21,12 @@ struct PrimaryContext {
                                   state.get_failure_log());
   }
   // Returns the local point `lsn` with the age of the oldest unpersisted record, or with one that
-  // rules out an early acknowledgment (S11).
-  Point make_local_point(Lsn lsn) const {
-    return {node_id, lsn, log.get_oldest_unpersisted_time() - speculation.get_extra_point_age()};
+  // rules out an early acknowledgment (S11). `may_leave_early` is false if no message will carry
+  // the point before it is persisted.
+  Point make_local_point(Lsn lsn, bool may_leave_early = true) {
+    const Duration extra_age = speculation.get_extra_point_age();
+    if (may_leave_early && extra_age == 0ns) speculation.record_early_point(lsn);
+    return {node_id, lsn, log.get_oldest_unpersisted_time() - extra_age};
   }
 
   template <typename Record>

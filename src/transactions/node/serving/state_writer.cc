@@ -30,7 +30,8 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
   log_watermarks();
   const DurabilityTable& durability = context_.get_durability();
   if (!request.is_distributed()) {
-    durability.merge_point(context_.make_local_point(context_.log.get_last_lsn() + 1),
+    const Lsn lsn = context_.log.get_last_lsn() + 1;
+    durability.merge_point(context_.make_local_point(lsn, !request.prepare.await_persistence),
                            request.vector);
   }
   context_.state.get_outcomes().prefetch_client(request.get_id().client_id);
