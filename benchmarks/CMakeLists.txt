@@ -31,7 +31,9 @@ target_sources(simulated_contention PRIVATE ${test_directory}/unit/replica/conte
 # These link only libminitx.so, as an application does.
 add_executable(heavy_client interfaces/heavy_client.cc)
 add_executable(time_interfaces interfaces/time_interfaces.cc)
+add_executable(time_pools interfaces/time_pools.cc)
 target_link_libraries(heavy_client PRIVATE minitx fmt::fmt)
 target_link_libraries(time_interfaces PRIVATE minitx fmt::fmt)
-set_target_properties(heavy_client time_interfaces
+target_link_libraries(time_pools PRIVATE minitx fmt::fmt)
+set_target_properties(heavy_client time_interfaces time_pools
   PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)

@@ -28,6 +28,8 @@ enum class ProblemKind : uint8_t {
   kSharedSpace,             // In use twice.
   kInvalidReference,        // A malformed record of a client, an open file or a lock.
   kReferenceCountMismatch,  // Differs from the number of holds and locks on the inode.
+  kInvalidExtent,           // A malformed extent tree, or blocks that their pool does not have.
+  kInvalidPool,             // A malformed pool, or a wrong header of one of its bitmaps.
 };
 
 // Returns the name of `kind` in snake case, such as "dangling_entry".
@@ -47,6 +49,11 @@ struct CheckReport {
   uint64_t directory_count = 0;
   uint64_t entry_count = 0;
   uint64_t block_count = 0;
+  // The pools and their directory also count as inodes, and their bitmaps as blocks.
+  uint64_t pool_count = 0;
+  uint64_t extent_count = 0;
+  // The allocations of running or dead clients are not problems.
+  uint64_t unpublished_extent_count = 0;
   // The records of processes that have used open files or locks, and have not ended or expired.
   uint64_t client_count = 0;
   // One for each inode and client that has it open, and one for each removal in progress.

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "minitx/client.h"
+#include "minitx/fs/pool_types.h"
 #include "minitx/fs/result.h"
 #include "minitx/fs/task.h"
 #include "minitx/fs/types.h"
@@ -75,6 +76,54 @@ class FileSystem {
   Task<> allocate_bytes(InodeId inode, uint64_t offset, uint64_t length);
   // Turns the range into a hole, up to 32 MiB in each minitransaction. The size does not change.
   Task<> free_blocks(InodeId inode, uint64_t first_block, uint64_t block_count);
+
+  // External pools; see docs/external-pools.md. A pool describes `size` bytes of storage that the
+  // application reads and writes itself. Its name follows the rules for file names.
+  Task<Pool> create_pool(std::string name, uint64_t size, uint64_t block_bytes);
+  Task<Pool> find_pool(std::string name);
+  Task<std::vector<Pool>> list_pools();
+  // Reads 16 bytes of each stored summary, so it is exact if nothing changes meanwhile.
+  Task<PoolUsage> get_pool_usage(PoolId pool);
+  // Fails with EBUSY if a block is in use. If one is allocated during the call, or the caller dies,
+  // the pool can stay closed, until a later call removes it.
+  Task<> remove_pool(std::string name);
+
+  // These six need an external file, on which read, write, append, allocate_blocks, allocate_bytes
+  // and free_blocks fail with EREMOTE. See CreateOptions::pool.
+  //
+  // Returns adjacent blocks of the file's pool once their allocation is durable, whatever the
+  // option `ack` is. They cover `length` bytes, or fewer if it finds no such run. They stay
+  // allocated until they are published or cancelled, even if the file is removed or this client
+  // ends.
+  Task<ExtentAllocation> allocate_extent(InodeId inode, uint64_t length);
+  // Makes written and synced allocations part of a file in their pool, atomically and durably.
+  // Frees the blocks that they replace and their unwritten blocks, and extends the file.
+  // `extents` are ascending and disjoint, and each starts at a multiple of the block size. One may
+  // end inside a block only if the file has no later data in that block. Fails with EAGAIN if the
+  // file does not have `expected_data_version`. After any failure, repeat it or cancel the
+  // allocations.
+  Task<> publish_extents(InodeId inode, std::vector<WrittenExtent> extents,
+                         std::optional<uint64_t> expected_data_version = std::nullopt);
+  // Does publish_extents and rename in one minitransaction, so no reader finds the new name without
+  // the extents. Fails with EAGAIN if `old_name` names another inode.
+  Task<> publish_and_rename(InodeId inode, std::vector<WrittenExtent> extents,
+                            InodeId old_directory, std::string old_name, InodeId new_directory,
+                            std::string new_name, RenameMode mode = RenameMode::kReplace);
+  // Frees an allocation, unless a publication with an unknown outcome has committed. After a
+  // failure, that is repeated in the background. Precondition: no write to it can still complete.
+  Task<> cancel_extent(ExtentAllocation allocation);
+  // Bytes read from the extents are the file's only if it has the same data_version afterwards.
+  Task<ExtentMap> map_extents(InodeId inode, uint64_t offset = 0, uint64_t length = UINT64_MAX);
+  // Turns whole blocks into a hole, up to 256 extents in each minitransaction. The size does not
+  // change.
+  Task<> free_extents(InodeId inode, uint64_t offset, uint64_t length);
+
+  // Reads the state records of all nodes. The result is not a snapshot.
+  Task<std::vector<UnpublishedExtent>> list_unpublished_extents(PoolId pool);
+  // Frees the allocations of a client that has ended or expired, and returns their bytes. Waits for
+  // its heartbeat or timeout, and fails with EBUSY if it is running. Precondition: no write of that
+  // client can still reach the pool.
+  Task<uint64_t> free_abandoned_extents(PoolId pool, uint64_t client_id);
 
   // While an inode is pinned, removing its last name through this object leaves it usable, with a
   // link count of 0. The last unpin frees it. Pins nest, and other processes do not see them.

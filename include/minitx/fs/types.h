@@ -31,9 +31,21 @@ struct InodeId {
 
   NodeId get_node_id() const { return number >> 32; }
   // Returns the S_IFMT bits of the mode.
-  uint32_t get_type() const { return (generation & 0xf) << 12; }
+  uint32_t get_type() const { return (generation & (is_external() ? 0xe : 0xf)) << 12; }
+  // Returns whether this is a regular file whose contents are in an external pool.
+  bool is_external() const { return (generation & 0xf) == kExternalFileType; }
 
   bool operator==(const InodeId&) const = default;
+
+  // The low 4 bits of an external file's `generation` are S_IFREG >> 12, with the lowest bit set.
+  static constexpr uint64_t kExternalFileType = 9;
+};
+
+// Names one external block pool forever.
+struct PoolId {
+  InodeId inode;
+
+  bool operator==(const PoolId&) const = default;
 };
 
 struct Attributes {
@@ -47,9 +59,11 @@ struct Attributes {
   uint64_t size = 0;
   // Pointer blocks included.
   uint64_t block_count = 0;
+  // External files only: the bytes of their blocks in the pool.
+  uint64_t external_bytes = 0;
   // Directories only. The root is its own parent.
   uint64_t parent_number = 0;
-  // Regular files only. Each write, append, truncation and free_blocks changes it to a random
+  // Regular files only. Each write, append, truncation, publication and free changes it to a random
   // value, so compare it for equality only. It depends on no clock.
   uint64_t data_version = 0;
   Timestamp access_time = 0;
@@ -80,6 +94,8 @@ struct CreateOptions {
   std::optional<NodeId> node_id;
   // Also has the effect of FileSystem::open_inode, in the same minitransaction.
   bool opens_inode = false;
+  // If this is set, a regular file is an external file, whose contents are extents of this pool.
+  std::optional<PoolId> pool;
 };
 
 // Where allocate_blocks looks first.

@@ -14,12 +14,13 @@ constexpr size_t kMaxRunningScanCount = 16;
 
 // What the entries say about one inode.
 struct NameCounts {
-  uint64_t name_count = 0;
-  uint64_t subdirectory_count = 0;
+  uint32_t name_count = 0;
+  uint32_t subdirectory_count = 0;
   // A directory that names the inode.
   Address directory = 0;
   // The start of the first ancestor walk that reached the inode.
   Address walk_start = 0;
+  bool is_root = false;
 };
 using NameCountMap = absl::flat_hash_map<Address, NameCounts>;
 
@@ -67,10 +68,10 @@ void check_inode(Scan& scan, Address address, const InodeSummary& inode, const N
   }
 }
 
-// Follows the naming directories upward from `start`, until the root, an orphan or a visited one.
-void check_ancestors(Scan& scan, Address root, Address start, NameCountMap& name_counts) {
+// Follows the naming directories upward from `start`, until a root, an orphan or a visited one.
+void check_ancestors(Scan& scan, Address start, NameCountMap& name_counts) {
   for (auto current = name_counts.find(start);
-       current != name_counts.end() && current->first != root;
+       current != name_counts.end() && !current->second.is_root;
        current = name_counts.find(current->second.directory)) {
     if (current->second.walk_start == start) {
       scan.report_problem(ProblemKind::kCycle, "directory_number={} is its own ancestor",
@@ -81,22 +82,29 @@ void check_ancestors(Scan& scan, Address root, Address start, NameCountMap& name
   }
 }
 
-void check_tree(Scan& scan, InodeId root_id) {
-  scan.report.inode_count = scan.inodes.size();
-  scan.report.entry_count = scan.entries.size();
-  NameCountMap name_counts = count_names(scan);
+// Counts the superblock as the name of `root_id`, and ends each walk of the ancestors there.
+void add_root(Scan& scan, InodeId root_id, NameCountMap& name_counts) {
   const Address root = get_inode_address(root_id);
   if (!scan.inodes.contains(root) || scan.inodes[root].generation != root_id.generation) {
     scan.report_problem(ProblemKind::kDanglingEntry, "the superblock names inode_number={}",
                         root_id.number);
   }
-  // The superblock is the root's name.
-  ++name_counts[root].name_count;
-  name_counts[root].directory = root;
+  NameCounts& counts = name_counts[root];
+  ++counts.name_count;
+  counts.directory = root;
+  counts.is_root = true;
+}
+
+void check_tree(Scan& scan, InodeId root_id, InodeId pool_directory) {
+  scan.report.inode_count = scan.inodes.size();
+  scan.report.entry_count = scan.entries.size();
+  NameCountMap name_counts = count_names(scan);
+  add_root(scan, root_id, name_counts);
+  if (pool_directory != InodeId()) add_root(scan, pool_directory, name_counts);
   for (const auto& [address, inode] : scan.inodes) {
     check_inode(scan, address, inode, name_counts[address]);
     if (make_inode_id(address, inode.generation).get_type() == S_IFDIR) {
-      check_ancestors(scan, root, address, name_counts);
+      check_ancestors(scan, address, name_counts);
     }
   }
 }
@@ -141,8 +149,7 @@ Task<> visit_groups(std::vector<Address> groups,
 }  // namespace
 
 std::string_view get_problem_name(ProblemKind kind) {
-  constexpr std::array<std::string_view,
-                       static_cast<size_t>(ProblemKind::kReferenceCountMismatch) + 1>
+  constexpr std::array<std::string_view, static_cast<size_t>(ProblemKind::kInvalidPool) + 1>
       kNames = {"invalid_inode",
                 "invalid_pointer",
                 "invalid_entry",
@@ -157,7 +164,9 @@ std::string_view get_problem_name(ProblemKind kind) {
                 "unmarked_space",
                 "shared_space",
                 "invalid_reference",
-                "reference_count_mismatch"};
+                "reference_count_mismatch",
+                "invalid_extent",
+                "invalid_pool"};
   return kNames[static_cast<size_t>(kind)];
 }
 
@@ -176,7 +185,8 @@ Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallba
     return scan_groups(volume, slice, scan);
   };
   co_await visit_groups(groups, scan_slice);
-  check_tree(scan, volume.root);
+  check_tree(scan, volume.root, superblock.pool_directory);
+  co_await check_pools(volume, scan);
   check_references(scan, superblock);
   check_bitmaps(scan, volume.geometry);
   std::stable_sort(

@@ -94,7 +94,7 @@ class GroupScanner {
     while (!last_file_blocks_.empty()) co_await read_last_file_blocks();
     while (!gap_blocks_.empty()) co_await read_gap_blocks();
     for (const ScannedInode& inode : inodes_) check_counts(inode);
-    co_return kDone;
+    co_return co_await scan_extent_trees(volume_, external_files_, scan_);
   }
 
  private:
@@ -134,8 +134,12 @@ class GroupScanner {
         const auto record = parse_bytes<Reference>(ByteView(contents[index]).substr(offset));
         // The comparison of the bitmaps reports a marked record that is free.
         if (record.kind == StateKind::kFree) continue;
-        mark_used(Table::kStates, state_ranges_[index].address + offset, 1, {});
-        scan_.state_records[state_ranges_[index].address + offset] = record;
+        mark_used(volume_, scan_, Table::kStates, state_ranges_[index].address + offset, 1, {});
+        if (record.kind == StateKind::kAllocation) {
+          add_allocation(scan_, std::bit_cast<AllocationRecord>(record));
+        } else {
+          scan_.state_records[state_ranges_[index].address + offset] = record;
+        }
       }
     }
     co_return kDone;
@@ -158,36 +162,15 @@ class GroupScanner {
     // The comparison of the bitmaps reports a marked inode that is free.
     if (inode.generation == 0) return;
     const InodeId id = make_inode_id(address, inode.generation);
-    mark_used(Table::kInodes, address, 1, id);
+    mark_used(volume_, scan_, Table::kInodes, address, 1, id);
     if (std::count(kTypes.begin(), kTypes.end(), id.get_type()) == 0) {
       return scan_.report_problem(ProblemKind::kInvalidInode, "inode_number={} type={:#o}",
                                   id.number, id.get_type());
     }
     scan_.inodes[address] = {inode.generation,      inode.link_count, inode.parent,
                              inode.reference_count, inode.first_lock, inode.get_execution_count()};
+    if (id.is_external()) return external_files_.push_back({id, inode});
     inodes_.push_back({id, inode});
-  }
-
-  // Returns false if the units are invalid or already in use.
-  bool mark_used(Table table, Address address, size_t count, InodeId owner) {
-    const TableLayout& layout = volume_.geometry[table];
-    if (!layout.contains(address, count) || !volume_.channel.contains(address)) {
-      scan_.report_problem(
-          table == Table::kCells ? ProblemKind::kInvalidEntry : ProblemKind::kInvalidPointer,
-          "inode_number={} points to no {}: address={:#x}", owner.number, layout.name, address);
-      return false;
-    }
-    const BitmapBits bits = layout.get_bits(address, count);
-    BitmapWord& word = scan_.bitmap_words[bits.word_address];
-    const bool is_shared = (word.used_mask & bits.mask) != 0;
-    word.table = table;
-    word.used_mask |= bits.mask;
-    if (is_shared) {
-      scan_.report_problem(ProblemKind::kSharedSpace,
-                           "inode_number={} points to a {} that is in use: node_id={} offset={}",
-                           owner.number, layout.name, get_node_id(address), get_offset(address));
-    }
-    return !is_shared;
   }
 
   void add_inode_pointers(ScannedInode& owner) {
@@ -204,7 +187,7 @@ class GroupScanner {
     const bool is_file_leaf = subtree.depth == 0 && owner.id.get_type() == S_IFREG;
     const bool is_file_data = is_file_leaf && subtree.first_index < kFirstGapMapIndex;
     const Address address = is_file_data ? pointer & ~kUnwrittenFlag : pointer;
-    if (!mark_used(Table::kBlocks, address, 1, owner.id)) return;
+    if (!mark_used(volume_, scan_, Table::kBlocks, address, 1, owner.id)) return;
     if (is_file_data && has_data(pointer) && owner.inode.pointers.back() != 0)
       owner.data_blocks[subtree.first_index] = address;
     if (subtree.depth > 0) {
@@ -326,7 +309,9 @@ class GroupScanner {
   Address mark_record(ScannedInode& directory, Slot slot) {
     if (!slot.is_in_overflow_block()) {
       const Address address = slot.get_record_address(directory.id.get_node_id());
-      return mark_used(Table::kCells, address, slot.cell_count, directory.id) ? address : 0;
+      return mark_used(volume_, scan_, Table::kCells, address, slot.cell_count, directory.id)
+                 ? address
+                 : 0;
     }
     const OverflowLocation location = slot.get_overflow_location();
     const auto block = directory.overflow_blocks.find(location.block_index);
@@ -407,6 +392,7 @@ class GroupScanner {
   std::vector<Range> inode_ranges_;
   std::vector<Range> state_ranges_;
   std::vector<ScannedInode> inodes_;
+  std::vector<ScannedExternalFile> external_files_;
   std::vector<PendingBlock> pointer_blocks_;
   std::vector<PendingBlock> directory_blocks_;
   std::vector<PendingBlock> last_file_blocks_;
@@ -414,6 +400,28 @@ class GroupScanner {
 };
 
 }  // namespace
+
+bool mark_used(Volume& volume, Scan& scan, Table table, Address address, size_t count,
+               InodeId owner) {
+  const TableLayout& layout = volume.geometry[table];
+  if (!layout.contains(address, count) || !volume.channel.contains(address)) {
+    scan.report_problem(
+        table == Table::kCells ? ProblemKind::kInvalidEntry : ProblemKind::kInvalidPointer,
+        "inode_number={} points to no {}: address={:#x}", owner.number, layout.name, address);
+    return false;
+  }
+  const BitmapBits bits = layout.get_bits(address, count);
+  BitmapWord& word = scan.bitmap_words[bits.word_address];
+  const bool is_shared = (word.used_mask & bits.mask) != 0;
+  word.table = table;
+  word.used_mask |= bits.mask;
+  if (is_shared) {
+    scan.report_problem(ProblemKind::kSharedSpace,
+                        "inode_number={} points to a {} that is in use: node_id={} offset={}",
+                        owner.number, layout.name, get_node_id(address), get_offset(address));
+  }
+  return !is_shared;
+}
 
 uint64_t hash_header(Address group, ByteView header) {
   header.remove_prefix(kFirstBitmapOffset);

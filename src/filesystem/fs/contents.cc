@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "fs/external_files.h"
 #include "fs/gap_map.h"
 #include "fs/write_denial.h"
 
@@ -33,9 +34,7 @@ std::optional<Error> check_range(uint64_t offset, uint64_t length) {
 void record_data_change(Transaction& transaction, InodeId id, const BlockMap& map) {
   count_write(transaction, id, map.get_block_count_change());
   raise_write_time(transaction, id);
-  // Adds commute, and a random delta does not repeat a version that a rollback has undone.
-  transaction.add_uncached(MINITX_INODE_FIELD(id, data_version).get_address(),
-                           static_cast<int64_t>(transaction.get_version_delta()));
+  update_data_version(transaction, id);
 }
 
 bool has_options(const InodeUpdate& update) {
@@ -55,11 +54,7 @@ std::optional<Error> apply_options(Transaction& transaction, const InodeUpdate& 
     if (auto error = check_permission(make_attributes(get_inode_address(id), inode))) return error;
   }
   if (const auto& version = update.options->expected_data_version) {
-    transaction.expect(MINITX_INODE_FIELD(id, data_version), view_bytes(inode.data_version));
-    if (inode.data_version != *version) {
-      return make_errno(EAGAIN, "inode_number={} has data_version={:#x}, expected={:#x}", id.number,
-                        inode.data_version, *version);
-    }
+    if (auto error = check_data_version(transaction, id, inode, *version)) return error;
   }
   const uint16_t set_id_bits = (inode.permissions & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID;
   const uint16_t cleared = inode.permissions & ~set_id_bits;
@@ -150,6 +145,20 @@ Task<bool> change_size(Transaction& transaction, InodeUpdate update, uint64_t si
   transaction.write(MINITX_INODE_FIELD(id, size), view_bytes(size));
   record_data_change(transaction, id, map);
   co_return !stop_index;
+}
+
+// Like change_size, for an external file.
+Task<bool> change_external_size(Transaction& transaction, InodeUpdate update, uint64_t size) {
+  if (auto error = check_external_range(size, 0)) co_return *error;
+  const InodeId id = update.id;
+  const Inode inode = co_await load_external_file(transaction, id);
+  if (auto error = apply_options(transaction, update, inode)) co_return *error;
+  const ByteRange range = {size, kMaxExternalBytes};
+  const std::optional<uint64_t> stop_offset =
+      co_await free_extent_range(transaction, id, inode, range);
+  transaction.write(MINITX_INODE_FIELD(id, size), view_bytes(stop_offset.value_or(size)));
+  record_extent_change(transaction, id);
+  co_return !stop_offset;
 }
 
 template <typename T>
@@ -318,7 +327,8 @@ Task<bool> change_attributes(Transaction& transaction, InodeUpdate update,
                              const AttributeChanges& changes) {
   const InodeId id = update.id;
   if (changes.size) {
-    const bool is_complete = co_await change_size(transaction, update, *changes.size);
+    const auto resize_file = id.is_external() ? change_external_size : change_size;
+    const bool is_complete = co_await resize_file(transaction, update, *changes.size);
     if (!is_complete) {
       co_await transaction.commit();
       co_return false;

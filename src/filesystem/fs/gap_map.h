@@ -18,11 +18,6 @@ namespace minitx::fs {
 
 inline constexpr uint64_t kFileBytesPerGapBlock = kBlockBytes * 8;
 
-struct ByteRange {
-  uint64_t begin = 0;
-  uint64_t end = 0;
-};
-
 // The gap map of one regular file, inside a transaction.
 class GapMap {
  public:

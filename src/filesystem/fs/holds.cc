@@ -72,8 +72,8 @@ Task<Hold> hold_unreferenced_inode(Transaction& transaction, InodeId id) {
   Hold hold = co_await create_hold(transaction, get_inode_address(id), ClientId());
   add_to_reference_count(transaction, id, 1);
   // Nobody may open it while it has this hold, because it may have lost some of its blocks.
-  const uint64_t generation = make_generation(transaction.get_volume(), id.get_type());
-  transaction.write(MINITX_INODE_FIELD(id, generation), view_bytes(generation | kUnlinkedFlag));
+  const uint64_t generation = make_unlinked_generation(transaction.get_volume(), id);
+  transaction.write(MINITX_INODE_FIELD(id, generation), view_bytes(generation));
   co_await transaction.commit();
   co_return hold;
 }
@@ -203,6 +203,9 @@ Task<Attributes> begin_checked_open(Volume& volume, InodeId inode, OpenOptions o
     co_return make_errno(EACCES, "cannot execute inode_number={} of type={:#o}", inode.number,
                          inode.get_type());
   }
+  // Otherwise O_TRUNC would free the extents, and the first write would then fail.
+  if (inode.is_external() && options.access != OpenAccess::kRead)
+    co_return make_external_file_error(inode);
   CheckedOpen open = {std::move(options)};
   co_await count_open(volume, inode, &open);
   co_return *open.attributes;

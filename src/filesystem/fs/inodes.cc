@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "fs/pool_format.h"
+
 namespace minitx::fs {
 namespace {
 
@@ -66,6 +68,10 @@ uint64_t make_generation(Volume& volume, uint32_t type) {
   return (volume.random() << 4 & ~kUnlinkedFlag) | type >> 12;
 }
 
+uint64_t make_unlinked_generation(Volume& volume, InodeId id) {
+  return make_generation(volume, 0) | (id.generation & 0xf) | kUnlinkedFlag;
+}
+
 Inode make_inode(Volume& volume, uint32_t type, const CreateOptions& options, Timestamp time) {
   return {.generation = make_generation(volume, type),
           .link_count = type == S_IFDIR ? 2U : 1U,
@@ -92,6 +98,7 @@ Attributes make_attributes(Address address, const Inode& inode) {
           .link_count = inode.link_count,
           .size = is_directory ? inode.directory.entry_count : inode.size,
           .block_count = inode.block_count,
+          .external_bytes = id.is_external() ? get_extent_root(inode).get_used_bytes() : 0,
           .parent_number = is_directory ? inode.parent / sizeof(Inode) : 0,
           .data_version = id.get_type() == S_IFREG ? inode.data_version : 0,
           .access_time = inode.access_time,
@@ -126,11 +133,16 @@ Task<Inode> load_directory(Transaction& transaction, InodeId id) {
   co_return inode;
 }
 
+Error make_external_file_error(InodeId id) {
+  return make_errno(EREMOTE, "the contents are in an external pool: number={}", id.number);
+}
+
 Task<Inode> load_regular_file(Transaction& transaction, InodeId id) {
   if (id.get_type() != S_IFREG) {
     co_return make_errno(id.get_type() == S_IFDIR ? EISDIR : EINVAL,
                          "not a regular file: number={} type={:#o}", id.number, id.get_type());
   }
+  if (id.is_external()) co_return make_external_file_error(id);
   co_return co_await load_inode(transaction, id);
 }
 
@@ -200,6 +212,20 @@ void update_change_time(Transaction& transaction, InodeId id) {
   transaction.maximize(MINITX_INODE_FIELD(id, change_time).get_address(),
                        std::max(transaction.get_time(), find_future_time(transaction, id)));
   count_update(transaction, id, kAttributeUpdateUnit, 0);
+}
+
+void update_data_version(Transaction& transaction, InodeId id) {
+  // Adds commute, and a random delta does not repeat a version that a rollback has undone.
+  transaction.add_uncached(MINITX_INODE_FIELD(id, data_version).get_address(),
+                           static_cast<int64_t>(transaction.get_version_delta()));
+}
+
+std::optional<Error> check_data_version(Transaction& transaction, InodeId id, const Inode& inode,
+                                        uint64_t expected_version) {
+  transaction.expect(MINITX_INODE_FIELD(id, data_version), view_bytes(inode.data_version));
+  if (inode.data_version == expected_version) return std::nullopt;
+  return make_errno(EAGAIN, "inode_number={} has data_version={:#x}, expected={:#x}", id.number,
+                    inode.data_version, expected_version);
 }
 
 Task<Inode> commit_and_correct_times(Transaction& transaction, InodeId id) {

@@ -13,6 +13,8 @@
 namespace minitx::fs {
 
 uint64_t make_generation(Volume& volume, uint32_t type);
+// Returns another generation of the same type as `id`, with kUnlinkedFlag.
+uint64_t make_unlinked_generation(Volume& volume, InodeId id);
 // Returns a new inode with a random generation and one link (two for a directory).
 Inode make_inode(Volume& volume, uint32_t type, const CreateOptions& options, Timestamp time);
 Attributes make_attributes(Address address, const Inode& inode);
@@ -21,8 +23,10 @@ Attributes make_attributes(Address address, const Inode& inode);
 Task<Inode> load_inode(Transaction& transaction, InodeId id);
 // Also fails with ENOTDIR, and with ENOENT if the directory is removed.
 Task<Inode> load_directory(Transaction& transaction, InodeId id);
-// Also fails with EISDIR or EINVAL unless the inode is a regular file.
+// Also fails with EISDIR or EINVAL unless the inode is a regular file, and with EREMOTE if it is
+// an external one.
 Task<Inode> load_regular_file(Transaction& transaction, InodeId id);
+Error make_external_file_error(InodeId id);
 // Expects that the inode is live, without a read in the first attempt. Returns whether it is
 // linked.
 Task<bool> expect_live_inode(Transaction& transaction, InodeId id);
@@ -50,6 +54,12 @@ void raise_write_time(Transaction& transaction, InodeId id);
 void update_write_time(Transaction& transaction, InodeId id);
 // Each other update of an inode calls this, whose items commute.
 void update_change_time(Transaction& transaction, InodeId id);
+// Adds Transaction::get_version_delta to Inode::data_version.
+void update_data_version(Transaction& transaction, InodeId id);
+// Expects the data version of `inode`, which comes from load_inode. Returns EAGAIN unless it is
+// `expected_version`.
+std::optional<Error> check_data_version(Transaction& transaction, InodeId id, const Inode& inode,
+                                        uint64_t expected_version);
 
 // Like commit_and_read_inode. If a time is then ahead of this client's clock, a second
 // minitransaction replaces both times, because many programs compare only whole seconds.

@@ -41,6 +41,12 @@ constexpr uint64_t divide_up(uint64_t value, uint64_t divisor) {
   return (value + divisor - 1) / divisor;
 }
 
+// The file offsets in [begin, end).
+struct ByteRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
 inline constexpr uint64_t kGroupBytes = uint64_t{4} << 20;
 inline constexpr uint64_t kGroupHeaderBytes = kBlockBytes;
 // The bitmaps are in the header from this offset on.
@@ -56,7 +62,8 @@ constexpr Address get_group_address(NodeId node_id, uint64_t group_index) {
 // otherwise. A client raises the version when it opens the file system.
 inline constexpr uint32_t kFormatVersion = 4;
 // The bits of Superblock::required_features that this library implements.
-inline constexpr uint64_t kSupportedFeatures = 0;
+inline constexpr uint64_t kExternalPoolsFeature = 1;
+inline constexpr uint64_t kSupportedFeatures = kExternalPoolsFeature;
 inline constexpr std::array<char, 8> kMagic = {'m', 'i', 'n', 'i', 't', 'x', 'f', 's'};
 inline constexpr Address kSuperblockAddress = get_group_address(0, 0);
 
@@ -72,6 +79,8 @@ struct Superblock {
   // Version 1 could leave inodes without a name and without a reference. This is 1 until the
   // sweeper has freed those.
   uint64_t has_version_1_inodes = 0;
+  // This is all zeros until the first external pool is created. See pool_format.h.
+  InodeId pool_directory;
 };
 
 // A block pointer is 0 for a hole, or an Address. kUnwrittenFlag marks a block that reads as zeros.
@@ -117,7 +126,7 @@ struct Inode {
   // A directory has its count in `directory`, and these bytes are reserved.
   uint32_t update_count = 0;
   // The direct pointers, then the roots of depth 1, 2 and 3. A symbolic link without blocks keeps
-  // its target here.
+  // its target here, and an external file its ExtentRoot.
   std::array<uint64_t, kDirectPointerCount + kMaxPointerDepth> pointers = {};
   union {
     uint64_t size = 0;

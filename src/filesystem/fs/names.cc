@@ -6,6 +6,7 @@
 #include "fs/holds.h"
 #include "fs/liveness.h"
 #include "fs/placement.h"
+#include "fs/pool_catalog.h"
 #include "fs/references.h"
 
 namespace minitx::fs {
@@ -20,14 +21,6 @@ void update_directory(Transaction& transaction, InodeId directory, int64_t entry
 }
 
 bool is_directory(InodeId id) { return id.get_type() == S_IFDIR; }
-
-// Gives a new inode its first block, which starts with `data`.
-Task<> attach_first_block(Transaction& transaction, NodeId node_id, ByteView data, Inode& inode) {
-  inode.pointers[0] = co_await transaction.claim(Table::kBlocks, node_id);
-  inode.block_count = 1;
-  transaction.write_uncached(inode.pointers[0], data);
-  co_return kDone;
-}
 
 // Frees an inode that loses its last name, or gives it a hold.
 Task<UnlinkedInode> drop_last_link(Transaction& transaction, InodeId id, const Inode& inode) {
@@ -118,17 +111,14 @@ Task<> check_removal(Transaction& transaction, const Probe& probe, const Removal
                        inode.user_id);
 }
 
-// Runs a transaction that may remove an inode's last name, and then frees the inode unless in use.
-template <typename Stage>
-RemovalTask run_removal(Volume& volume, Stage stage) {
-  UnlinkedInode unlinked = co_await run_transaction(volume, std::ref(stage));
-  if (!unlinked) co_return std::nullopt;
-  // The name is gone even if this fails, and the rest is repeated in the background.
-  (void)co_await finish_removal(volume, unlinked->inode, std::move(unlinked->hold)).capture();
-  co_return unlinked->inode;
-}
-
 }  // namespace
+
+Task<> attach_first_block(Transaction& transaction, NodeId node_id, ByteView data, Inode& inode) {
+  inode.pointers[0] = co_await transaction.claim(Table::kBlocks, node_id);
+  inode.block_count = 1;
+  transaction.write_uncached(inode.pointers[0], data);
+  co_return kDone;
+}
 
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
                               const CreateOptions& options, std::string_view link_target,
@@ -140,7 +130,9 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
   const Address address = co_await transaction.claim(Table::kInodes, node_id);
   Inode inode = make_inode(volume, type, options, transaction.get_time());
   inode.size = link_target.size();
-  if (type == S_IFDIR) {
+  if (options.pool) {
+    co_await attach_pool(volume, *options.pool, inode);
+  } else if (type == S_IFDIR) {
     inode.parent = get_inode_address(name.directory);
     co_await attach_first_block(transaction, get_node_id(address), get_zero_block(), inode);
   } else if (link_target.size() > sizeof(inode.pointers)) {
@@ -182,8 +174,6 @@ Task<> link_inode(Transaction& transaction, InodeId inode, Name name, Attributes
   update_change_time(transaction, inode);
   co_return co_await commit_with_attributes(transaction, inode, attributes);
 }
-
-namespace {
 
 Task<UnlinkedInode> remove_name(Transaction& transaction, Name name, bool expects_directory,
                                 const RemovalCheck& check) {
@@ -246,8 +236,6 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
   co_await transaction.commit();
   co_return unlinked;
 }
-
-}  // namespace
 
 RemovalTask run_name_removal(Volume& volume, InodeId directory, std::string name,
                              bool expects_directory, RemovalCheck check) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/errors.h"
+#include "minitx/fs/parallel.h"
 
 namespace minitx::fs {
 namespace {
@@ -25,7 +26,24 @@ Task<bool> check_candidate(Volume& volume, NodeId node_id, Deadline deadline) {
   co_return is_serving;
 }
 
+Task<> record_if_serving(Volume& volume, NodeId node_id, Duration timeout,
+                         std::vector<NodeId>& serving_node_ids) {
+  const bool is_serving = co_await volume.durable_channel.probe_node(node_id, timeout);
+  if (is_serving) serving_node_ids.push_back(node_id);
+  co_return kDone;
+}
+
 }  // namespace
+
+Task<std::vector<NodeId>> list_serving_nodes(Volume& volume, std::vector<NodeId> node_ids,
+                                             Duration timeout) {
+  std::vector<NodeId> serving_node_ids;
+  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
+    return record_if_serving(volume, node_ids[index], timeout, serving_node_ids);
+  };
+  co_await run_in_parallel(node_ids.size(), kMaxNodeCount, make_task);
+  co_return serving_node_ids;
+}
 
 Task<NodeId> choose_node(Volume& volume, InodeId parent, uint32_t type,
                          std::optional<NodeId> node_id, Deadline deadline) {

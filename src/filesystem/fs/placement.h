@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "fs/volume.h"
 
@@ -14,5 +15,8 @@ Task<NodeId> choose_node(Volume& volume, InodeId parent, uint32_t type,
                          std::optional<NodeId> node_id, Deadline deadline);
 // Returns a random node that has just answered a read, or else `default_id`.
 Task<NodeId> choose_serving_node(Volume& volume, NodeId default_id, Deadline deadline);
+// Returns those of `node_ids` that answer a read within `timeout`.
+Task<std::vector<NodeId>> list_serving_nodes(Volume& volume, std::vector<NodeId> node_ids,
+                                             Duration timeout);
 
 }  // namespace minitx::fs

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "fs/external_files.h"
 #include "fs/gap_map.h"
 #include "fs/write_denial.h"
 
@@ -16,10 +17,17 @@ Error make_invalid_reference_error(Address address) {
   return make_errno(EIO, "invalid state record: address={:#x}", address);
 }
 
-void free_state_record(Transaction& transaction, Address address) {
-  transaction.write_uncached(address, view_bytes(Reference()));
-  transaction.evict_on_commit(address);
-  transaction.release(Table::kStates, address);
+// Frees blocks or extents, and returns whether none remains.
+Task<bool> free_contents(Transaction& transaction, InodeId id, const Inode& inode) {
+  if (id.is_external()) {
+    const ByteRange range = {0, kMaxExternalBytes};
+    const auto stop_offset = co_await free_extent_range(transaction, id, inode, range);
+    co_return !stop_offset;
+  }
+  BlockMap map(transaction, id, inode);
+  const auto stop_index = co_await map.free_range(0, kEndBlockIndex);
+  if (stop_index) map.write_block_count();
+  co_return !stop_index;
 }
 
 // Returns false if the hold remains, because the inode has more blocks to free.
@@ -32,9 +40,10 @@ Task<bool> remove_hold(Transaction& transaction, const StoredReference& hold, In
   } else {
     add_to_reference_count(transaction, id, -1);
     count_removed_hold(transaction, id, hold.reference.kind);
-    if (id.get_type() == S_IFREG && inode.pointers.back() != 0) {
+    const bool can_have_gap_map = id.get_type() == S_IFREG && !id.is_external();
+    if (can_have_gap_map && inode.pointers.back() != 0) {
       transaction.start_on_commit(hold.address, free_unused_gap_map(transaction.get_volume(), id));
-    } else if (id.get_type() == S_IFREG) {
+    } else if (can_have_gap_map) {
       transaction.expect(MINITX_INODE_FIELD(id, pointers).get_element(inode.pointers.size() - 1),
                          view_bytes(inode.pointers.back()));
     }
@@ -108,6 +117,12 @@ Task<Address> claim_state_record(Transaction& transaction, NodeId node_id) {
   co_return make_errno(
       ENFILE, "too many open files and locks: node_id={} limit={}", node_id,
       volume.channel.get_group_count(node_id) * volume.geometry[Table::kStates].unit_count);
+}
+
+void free_state_record(Transaction& transaction, Address address) {
+  transaction.write_uncached(address, view_bytes(Reference()));
+  transaction.evict_on_commit(address);
+  transaction.release(Table::kStates, address);
 }
 
 Token make_token(Volume& volume) { return {volume.state.tokens, volume.random() | 1}; }
@@ -220,14 +235,12 @@ Task<> store_locks(Transaction& transaction, InodeId id, const Inode& inode,
 
 Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode) {
   transaction.expect(MINITX_INODE_FIELD(id, block_count), view_bytes(inode.block_count));
-  if (inode.block_count > 0) {
-    BlockMap map(transaction, id, inode);
-    const auto stop_index = co_await map.free_range(0, kEndBlockIndex);
-    if (stop_index) {
-      map.write_block_count();
+  if (inode.block_count > 0 || id.is_external()) {
+    const bool is_empty = co_await free_contents(transaction, id, inode);
+    if (!is_empty) {
       // The old id must not show the freed blocks as holes.
-      const uint64_t generation = make_generation(transaction.get_volume(), id.get_type());
-      transaction.write(MINITX_INODE_FIELD(id, generation), view_bytes(generation | kUnlinkedFlag));
+      const uint64_t generation = make_unlinked_generation(transaction.get_volume(), id);
+      transaction.write(MINITX_INODE_FIELD(id, generation), view_bytes(generation));
       co_return false;
     }
   }

@@ -11,6 +11,7 @@ inline constexpr size_t kMaxLocksPerInode = 4096;
 
 // Fails with ENFILE if the node has no free record.
 Task<Address> claim_state_record(Transaction& transaction, NodeId node_id);
+void free_state_record(Transaction& transaction, Address address);
 Token make_token(Volume& volume);
 
 // Returns and expects the record. Fails with EIO if `address` is not that of a state record.
@@ -33,8 +34,8 @@ Task<> store_locks(Transaction& transaction, InodeId id, const Inode& inode,
                    const std::vector<StoredReference>& locks, std::vector<StoredReference> kept,
                    const std::vector<Reference>& added);
 
-// Frees blocks, and the inode if none remains. Returns whether it freed the inode. If not, the
-// inode gets a new generation, and needs a hold.
+// Frees blocks or extents, and the inode if none remains. Returns whether it freed the inode. If
+// not, the inode gets a new generation, and needs a hold.
 Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode);
 
 // Removes a hold, or all locks of one owner, unless that has happened. Frees the inode if it has no

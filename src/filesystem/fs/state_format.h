@@ -35,7 +35,8 @@ enum class StateKind : uint16_t {
   kLockWait,
   kExecutionHold,  // See write_denial.h.
   kClosingLock,
-  kWriteHold  // See write_denial.h.
+  kWriteHold,  // See write_denial.h.
+  kAllocation  // An AllocationRecord; see pool_format.h.
 };
 
 // Returns what a record of `kind` adds to InodeExtension::execution_count.

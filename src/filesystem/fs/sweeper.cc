@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/bulk_read.h"
+#include "fs/extent_allocations.h"
 #include "fs/holds.h"
 #include "fs/liveness.h"
 #include "fs/locks.h"
@@ -20,6 +21,7 @@ constexpr int kPassiveTakeoverStepCount = 100;
 // All checks go to node 0. Larger clusters have more clients, so each of them checks less often.
 constexpr uint32_t kNodeCountPerTakeoverInterval = 16;
 constexpr size_t kGroupsPerSlice = 16;
+constexpr size_t kGroupsPerVisit = 512;
 // A step ends once it has read this many bitmaps, state records and inodes.
 constexpr size_t kMaxStepReadCount = 2048;
 constexpr size_t kMaxWatchedExecutionCount = 256;
@@ -91,6 +93,9 @@ Task<> sweep_references(Volume& volume, const std::vector<Address>& groups, Cycl
     if (reference.kind == StateKind::kClient) {
       watch_client(volume, reference.client);
       cycle.clients.push_back(reference.client);
+    } else if (reference.kind == StateKind::kAllocation) {
+      const StoredAllocation stored = {unit.address, parse_bytes<AllocationRecord>(unit.bytes)};
+      co_await ignore_inode_errors(free_if_forgotten(volume, stored));
     } else if (reference.kind != StateKind::kFree &&
                !live_clients.contains(reference.client.nonce)) {
       const bool is_released = co_await is_abandoned(volume, reference);
@@ -136,9 +141,9 @@ Task<Cycle> begin_cycle(Volume& volume) {
   co_return cycle;
 }
 
-std::vector<Address> take_slice(Cycle& cycle) {
+std::vector<Address> take_slice(Cycle& cycle, size_t max_count = kGroupsPerSlice) {
   std::vector<Address>& remaining = cycle.remaining_groups;
-  const auto begin = remaining.end() - std::min(remaining.size(), kGroupsPerSlice);
+  const auto begin = remaining.end() - std::min(remaining.size(), max_count);
   std::vector<Address> groups(begin, remaining.end());
   remaining.erase(begin, remaining.end());
   return groups;
@@ -353,6 +358,24 @@ Task<> sweep_and_expire(Volume& volume) {
   const Cycle cycle = co_await sweep_all_groups(volume);
   for (const ClientId& client : cycle.clients) co_await wait_for_watcher(volume, client);
   co_await sweep_all_groups(volume);
+  co_return kDone;
+}
+
+Task<bool> wait_for_heartbeat_or_end(Volume& volume, ClientId client) {
+  const auto resume_sweeper = volume.state.pause_sweeper();
+  watch_client(volume, client);
+  co_await wait_for_watcher(volume, client);
+  const bool is_alive = co_await is_client_alive(volume, client);
+  co_return !is_alive;
+}
+
+Task<> visit_state_records(Volume& volume, const StateRecordVisitor& visit) {
+  Cycle cycle = co_await begin_cycle(volume);
+  while (!cycle.remaining_groups.empty()) {
+    const std::vector<Address> groups = take_slice(cycle, kGroupsPerVisit);
+    const std::vector<Unit> units = co_await read_used_units(volume, Table::kStates, groups, cycle);
+    for (const Unit& unit : units) visit(unit.address, unit.bytes);
+  }
   co_return kDone;
 }
 

@@ -21,6 +21,12 @@ void request_repair(Volume& volume);
 void start_execution_sweep(Volume& volume, InodeId id);
 // See FileSystem::reclaim_abandoned.
 Task<> sweep_and_expire(Volume& volume);
+// Expires `client` if it sends no heartbeat within its timeout. Returns whether it has ended or
+// expired.
+Task<bool> wait_for_heartbeat_or_end(Volume& volume, ClientId client);
+using StateRecordVisitor = std::function<void(Address address, ByteView record)>;
+// Shows `visit` each state record that exists throughout the call.
+Task<> visit_state_records(Volume& volume, const StateRecordVisitor& visit);
 // Releases this client's locks, holds and record. Gives up after about 2 s, and leaves the rest to
 // the sweeper. Precondition: no operation is in flight.
 Task<> shut_down_client(Volume& volume);

@@ -123,6 +123,11 @@ void Transaction::expect_guess(uint64_t key, Field field, ByteView expected, Byt
   guards_.push_back({Guard::Kind::kGuess, key, field.offset});
 }
 
+void Transaction::expect_pool_bits(Field field, ByteView expected, ByteView mask) {
+  expect(field, expected, mask);
+  guards_.back().kind = Guard::Kind::kPoolBits;
+}
+
 void Transaction::write(Field field, ByteView data) {
   write_uncached(field.get_address(), data);
   record_cache_update(CacheUpdate::Kind::kWrite, field, data);
@@ -378,13 +383,14 @@ Task<> Transaction::handle_failure(const TransactionResult& result) {
   const Guard::Kind kind = result.failed_compares.empty()
                                ? Guard::Kind::kClaim
                                : guards_[result.failed_compares[0].index].kind;
-  ++(kind == Guard::Kind::kClaim   ? trace->bitmap_collision_count
-     : kind == Guard::Kind::kGuess ? trace->slot_collision_count
-                                   : trace->stale_cache_count);
+  ++(kind == Guard::Kind::kClaim || kind == Guard::Kind::kPoolBits ? trace->bitmap_collision_count
+     : kind == Guard::Kind::kGuess                                 ? trace->slot_collision_count
+                                                                   : trace->stale_cache_count);
   co_return make_restart();
 }
 
 void Transaction::correct_guess(const Guard& guard, ByteView actual) {
+  if (guard.kind == Guard::Kind::kPoolBits) return;
   if (guard.kind == Guard::Kind::kIdentity) return volume_.cache.erase(guard.key);
   if (guard.kind == Guard::Kind::kFence) {
     volume_.state.fences.erase(static_cast<NodeId>(guard.key));

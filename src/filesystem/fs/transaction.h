@@ -72,6 +72,8 @@ class Transaction {
   void expect_identity(Field field, ByteView expected);
   // Like expect, for an object that is cached under `key` and needs no refresh.
   void expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask = {});
+  // Compares bits of an uncached bitmap of an external pool.
+  void expect_pool_bits(Field field, ByteView expected, ByteView mask);
   // Declares that expect_guess takes the uncached object under `key` for `length` zeros. It enters
   // the cache only if that is wrong.
   void guess_zeros(uint64_t key, size_t length) { zero_guesses_.emplace_back(key, length); }
@@ -126,7 +128,7 @@ class Transaction {
 
  private:
   struct Guard {
-    enum class Kind : uint8_t { kField, kIdentity, kGuess, kClaim, kFence } kind;
+    enum class Kind : uint8_t { kField, kIdentity, kGuess, kClaim, kPoolBits, kFence } kind;
     uint64_t key;  // The cache key, the index into claims_, or the node of a fence.
     uint32_t offset;
   };

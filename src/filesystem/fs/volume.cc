@@ -6,9 +6,9 @@
 #include "fs/bulk_read.h"
 #include "fs/errors.h"
 #include "fs/inodes.h"
+#include "fs/placement.h"
 #include "fs/sweeper.h"
 #include "fs/transaction.h"
-#include "minitx/fs/parallel.h"
 
 namespace minitx::fs {
 namespace {
@@ -16,20 +16,8 @@ namespace {
 constexpr size_t kMaxSampledGroupCount = 256;
 constexpr Duration kMaxUsageProbeTimeout = std::chrono::seconds(2);
 
-Task<> record_if_serving(Volume& volume, NodeId node_id, std::vector<NodeId>& serving_node_ids) {
-  const Duration timeout = std::min(kMaxUsageProbeTimeout, volume.options.timeout / 2);
-  const bool is_serving = co_await volume.durable_channel.probe_node(node_id, timeout);
-  if (is_serving) serving_node_ids.push_back(node_id);
-  co_return kDone;
-}
-
-Task<std::vector<NodeId>> list_serving_nodes(Volume& volume, std::vector<NodeId> node_ids) {
-  std::vector<NodeId> serving_node_ids;
-  const std::function<Task<>(size_t)> make_task = [&](size_t index) {
-    return record_if_serving(volume, node_ids[index], serving_node_ids);
-  };
-  co_await run_in_parallel(node_ids.size(), kMaxSampledGroupCount, make_task);
-  co_return serving_node_ids;
+Duration get_usage_probe_timeout(const Volume& volume) {
+  return std::min(kMaxUsageProbeTimeout, volume.options.timeout / 2);
 }
 
 // Removes the groups of the nodes that do not answer, unless that is all of them.
@@ -39,7 +27,8 @@ Task<> remove_unavailable_groups(Volume& volume, std::vector<Address>& groups) {
     if (std::ranges::count(node_ids, get_node_id(group)) == 0)
       node_ids.push_back(get_node_id(group));
   }
-  const std::vector<NodeId> serving_node_ids = co_await list_serving_nodes(volume, node_ids);
+  const std::vector<NodeId> serving_node_ids =
+      co_await list_serving_nodes(volume, node_ids, get_usage_probe_timeout(volume));
   if (serving_node_ids.empty()) co_return kDone;
   std::erase_if(groups, [&](Address group) {
     return std::ranges::count(serving_node_ids, get_node_id(group)) == 0;
@@ -53,7 +42,8 @@ Task<> adopt_serving_nodes(Volume& volume) {
   for (NodeId node_id = 0; node_id < volume.channel.get_node_count(); ++node_id) {
     if (volume.groups.has_new_groups(node_id)) node_ids.push_back(node_id);
   }
-  const std::vector<NodeId> serving_node_ids = co_await list_serving_nodes(volume, node_ids);
+  const std::vector<NodeId> serving_node_ids =
+      co_await list_serving_nodes(volume, node_ids, get_usage_probe_timeout(volume));
   for (const NodeId node_id : serving_node_ids) {
     co_await volume.groups.adopt_groups(node_id, volume.channel.make_deadline());
   }

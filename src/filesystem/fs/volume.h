@@ -12,6 +12,7 @@
 #include "fs/free_space.h"
 #include "fs/group_table.h"
 #include "fs/layout.h"
+#include "fs/pool_state.h"
 
 namespace minitx::fs {
 
@@ -47,7 +48,8 @@ struct Volume {
   GroupTable groups;
   FreeSpace free_space;
   ClientState state;
-  // By node: until when no new directory goes there, because it has not answered.
+  PoolState pools;
+  // By node: until when placement avoids it, because it has not answered.
   absl::flat_hash_map<NodeId, Deadline> exclusion_end_times;
   // Cleared minitransactions that keep their memory. At most one per operation that was in flight.
   std::vector<Minitransaction> spare_items;

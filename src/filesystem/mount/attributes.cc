@@ -36,7 +36,8 @@ struct stat make_stat(const fs::Attributes& attributes) {
   values.st_gid = attributes.group_id;
   values.st_rdev = attributes.device;
   values.st_size = attributes.size;
-  values.st_blocks = attributes.block_count * (fs::kBlockBytes / S_BLKSIZE);
+  values.st_blocks =
+      (attributes.block_count * fs::kBlockBytes + attributes.external_bytes) / S_BLKSIZE;
   // Programs size their buffers by this, and each write is an exchange.
   values.st_blksize = 128 << 10;
   values.st_atim = make_timespec(attributes.access_time);

@@ -20,10 +20,17 @@ struct SizeUnit {
   uint64_t multiplier;
 };
 
-constexpr auto kBinaryUnits = std::to_array<SizeUnit>(
-    {{"TiB", 1ULL << 40}, {"GiB", 1ULL << 30}, {"MiB", 1ULL << 20}, {"KiB", 1ULL << 10}, {"B", 1}});
-constexpr auto kDecimalUnits = std::to_array<SizeUnit>(
-    {{"TB", 1'000'000'000'000}, {"GB", 1'000'000'000}, {"MB", 1'000'000}, {"KB", 1'000}});
+constexpr auto kBinaryUnits = std::to_array<SizeUnit>({{"PiB", 1ULL << 50},
+                                                       {"TiB", 1ULL << 40},
+                                                       {"GiB", 1ULL << 30},
+                                                       {"MiB", 1ULL << 20},
+                                                       {"KiB", 1ULL << 10},
+                                                       {"B", 1}});
+constexpr auto kDecimalUnits = std::to_array<SizeUnit>({{"PB", 1'000'000'000'000'000},
+                                                        {"TB", 1'000'000'000'000},
+                                                        {"GB", 1'000'000'000},
+                                                        {"MB", 1'000'000},
+                                                        {"KB", 1'000}});
 // A double represents every integer up to this one.
 constexpr double kMaxSizeBytes = 0x1p53;
 

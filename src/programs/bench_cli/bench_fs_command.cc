@@ -70,6 +70,10 @@ void register_fs_benchmark(CLI::App& bench) {
       ->capture_default_str();
   command.add_flag("--creates-only", options->creates_only,
                    "In a directory scenario, never unlink");
+  add_size_option(command, "--pool-size", options->pool_size,
+                  "Put the files' blocks into an external pool of this size");
+  add_size_option(command, "--pool-block-size", options->pool_block_bytes,
+                  "The block size of that pool");
   command.add_option("--journal", options->journal_path,
                      "Record acknowledged updates in this file, for `fs check --journal`");
 }

@@ -8,6 +8,7 @@ namespace minitx::cli {
 void register_backup_commands(CLI::App& app);
 void register_config_command(CLI::App& app);
 void register_fs_command(CLI::App& app);
+void register_fs_pool_commands(CLI::App& parent);
 void register_init_command(CLI::App& app);
 void register_lifecycle_commands(CLI::App& app);
 void register_load_command(CLI::App& app);

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/file_system_access.h"
 #include "cli/logging.h"
 #include "config/files.h"
 #include "fs/status.h"
@@ -24,18 +25,6 @@ struct CheckOptions {
   bool prints_json = false;
 };
 
-// Connects, and calls `action` with the file system.
-Status use_file_system(const std::string& cluster_file,
-                       const std::optional<fs::FormatOptions>& format,
-                       const std::function<Status(fs::FileSystem&)>& action) {
-  MINITX_ASSIGN_OR_RETURN(const auto client,
-                          Client::connect(cluster_file, {.use_background_thread = false}));
-  MINITX_ASSIGN_OR_RETURN(const auto file_system,
-                          make_status_or(fs::FileSystem::open(
-                              *client, {.use_background_thread = false, .format = format})));
-  return action(*file_system);
-}
-
 fs::CheckProgressCallback make_progress_printer() {
   using Clock = std::chrono::steady_clock;
   constexpr Duration kInterval = std::chrono::seconds(2);
@@ -54,6 +43,9 @@ void print_json_report(const fs::CheckReport& report, uint64_t verified_file_cou
                                  {"directory_count", report.directory_count},
                                  {"entry_count", report.entry_count},
                                  {"block_count", report.block_count},
+                                 {"pool_count", report.pool_count},
+                                 {"extent_count", report.extent_count},
+                                 {"unpublished_extent_count", report.unpublished_extent_count},
                                  {"unlinked_inode_count", report.unlinked_inodes.size()},
                                  {"client_count", report.client_count},
                                  {"hold_count", report.hold_count},
@@ -82,6 +74,10 @@ void print_text_report(const fs::CheckReport& report, uint64_t verified_file_cou
   fmt::print("{}: {} inodes, {} directories, {} entries, {} blocks\n",
              report.is_consistent() ? "consistent" : "NOT consistent", report.inode_count,
              report.directory_count, report.entry_count, report.block_count);
+  if (report.pool_count > 0) {
+    fmt::print("external: {} pools, {} extents, {} unpublished extents\n", report.pool_count,
+               report.extent_count, report.unpublished_extent_count);
+  }
   if (report.client_count + report.hold_count + report.lock_count > 0 ||
       !report.unlinked_inodes.empty()) {
     fmt::print("in use: {} clients, {} open files, {} locks, {} inodes without a name\n",
@@ -209,6 +205,7 @@ void register_fs_command(CLI::App& app) {
   register_format_command(command);
   register_check_command(command);
   register_mount_command(command);
+  register_fs_pool_commands(command);
 }
 
 }  // namespace minitx::cli

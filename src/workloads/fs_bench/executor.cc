@@ -9,7 +9,8 @@ Task<fs::Attributes> create_inode(fs::FileSystem& file_system, FileKey key, cons
   const fs::CreateOptions options = {.permissions = plan.next_state.permissions,
                                      .user_id = plan.user_id,
                                      .group_id = plan.group_id,
-                                     .node_id = plan.node_id};
+                                     .node_id = plan.node_id,
+                                     .pool = plan.pool};
   const InodeId directory = plan.location.directory;
   std::string name = make_name(key, plan.location);
   switch (plan.operation) {
@@ -20,6 +21,35 @@ Task<fs::Attributes> create_inode(fs::FileSystem& file_system, FileKey key, cons
     default:
       return file_system.create(directory, std::move(name), options);
   }
+}
+
+Task<> allocate_and_publish(fs::FileSystem& file_system, FileKey key, const Plan& plan,
+                            std::vector<fs::WrittenExtent>& extents) {
+  const FileState& state = plan.next_state;
+  for (uint64_t offset = 0; offset < state.get_external_bytes(); offset += extents.back().length) {
+    const fs::ExtentAllocation allocation =
+        co_await file_system.allocate_extent(state.inode, state.get_external_bytes() - offset);
+    extents.push_back({allocation, offset, allocation.length});
+  }
+  if (plan.operation == Operation::kAllocate)
+    co_return co_await file_system.publish_extents(state.inode, extents);
+  const std::string old_name = make_name(key, plan.location);
+  const std::string new_name = make_name(key, state.name);
+  co_return co_await file_system.publish_and_rename(state.inode, extents, plan.location.directory,
+                                                    old_name, state.name.directory, new_name,
+                                                    fs::RenameMode::kNoReplace);
+}
+
+// The pool has no disk, so nothing is written between the two steps.
+Task<> fill_external_file(fs::FileSystem& file_system, FileKey key, const Plan& plan) {
+  std::vector<fs::WrittenExtent> extents;
+  const fs::Result<> filled =
+      co_await allocate_and_publish(file_system, key, plan, extents).capture();
+  if (filled.ok()) co_return fs::kDone;
+  for (const fs::WrittenExtent& extent : extents) {
+    (void)co_await file_system.cancel_extent(extent.allocation).capture();
+  }
+  co_return filled.error();
 }
 
 Task<> change_file(fs::FileSystem& file_system, FileKey key, const Plan& plan) {
@@ -36,6 +66,8 @@ Task<> change_file(fs::FileSystem& file_system, FileKey key, const Plan& plan) {
       return file_system.rename(directory, make_name(key, plan.location), state.name.directory,
                                 make_name(key, state.name), fs::RenameMode::kNoReplace);
     case Operation::kAllocate:
+    case Operation::kAllocateRename:
+      if (state.pool_block_bytes != 0) return fill_external_file(file_system, key, plan);
       return file_system.allocate_blocks(state.inode, 0, state.data_block_count,
                                          {plan.node_id, plan.bitmap_index});
     case Operation::kFree:

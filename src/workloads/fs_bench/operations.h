@@ -22,6 +22,7 @@ enum class Operation : uint8_t {
   kSetattr,
   kAllocate,
   kFree,
+  kAllocateRename,  // Only external files have this.
   // The reads.
   kLookup,
   kGetattr,
@@ -32,14 +33,21 @@ enum class Operation : uint8_t {
   kResolvePath,
 };
 inline constexpr std::array kOperationNames = {
-    "create",   "mkdir",   "symlink",       "link",        "unlink", "rmdir",
-    "rename",   "setattr", "allocate",      "free",        "lookup", "getattr",
-    "readlink", "readdir", "lookup_absent", "resolve_path"};
+    "create",  "mkdir",    "symlink",  "link",          "unlink",          "rmdir",
+    "rename",  "setattr",  "allocate", "free",          "allocate_rename", "lookup",
+    "getattr", "readlink", "readdir",  "lookup_absent", "resolve_path"};
 constexpr bool is_update(Operation operation) { return operation < Operation::kLookup; }
 std::vector<bench::OperationKind> list_operation_kinds();
 
 // Limit on the plans that a client draws to find one with a given number of nodes.
 inline constexpr int kMaxDrawCount = 200;
+
+// The external pool of a run.
+struct PoolShare {
+  fs::PoolId id;
+  uint32_t block_bytes = 0;
+  uint32_t max_blocks_per_file = 0;
+};
 
 struct Plan {
   Operation operation = Operation::kCreate;
@@ -50,6 +58,8 @@ struct Plan {
   // Of the new inode, or of the new blocks.
   NodeId node_id = 0;
   uint64_t bitmap_index = 0;
+  // This is set for a new external file.
+  std::optional<fs::PoolId> pool;
   // The expected number of participants.
   size_t node_count = 1;
   // The owner of the new inode.
@@ -62,7 +72,7 @@ class Planner {
  public:
   // Draws directories uniformly from `directories`, which may have repetitions.
   Planner(std::vector<InodeId> directories, uint32_t node_count, double zipf_exponent,
-          bench::RandomEngine& random);
+          bench::RandomEngine& random, std::optional<PoolShare> pool = std::nullopt);
 
   // All further names are in `directory`.
   void set_directory(InodeId directory) { directories_ = {directory}; }
@@ -80,12 +90,14 @@ class Planner {
   void plan_removal(Plan& plan);
   void plan_rename(Plan& plan);
   void plan_allocation(Plan& plan, int64_t spare_block_count);
+  void plan_external_allocation(Plan& plan);
 
   std::vector<InodeId> directories_;
   uint32_t node_count_;
   bench::ZipfDistribution local_bitmaps_;
   bench::ZipfDistribution all_bitmaps_;
   bench::RandomEngine& random_;
+  std::optional<PoolShare> pool_;
 };
 
 // Returns an empty string for an error of the cluster and for ENOSPC, which are no wrong answers.

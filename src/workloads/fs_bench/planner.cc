@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
 
 #include "fs_bench/operations.h"
 
@@ -23,12 +24,13 @@ NodeId get_node_id(const Location& location) { return location.directory.get_nod
 }  // namespace
 
 Planner::Planner(std::vector<InodeId> directories, uint32_t node_count, double zipf_exponent,
-                 bench::RandomEngine& random)
+                 bench::RandomEngine& random, std::optional<PoolShare> pool)
     : directories_(std::move(directories)),
       node_count_(node_count),
       local_bitmaps_(kBitmapsPerNode, zipf_exponent),
       all_bitmaps_(kBitmapsPerNode * node_count, zipf_exponent),
-      random_(random) {}
+      random_(random),
+      pool_(pool) {}
 
 Location Planner::draw_location(FileState& state) {
   return {directories_[random_() % directories_.size()], ++state.last_sequence};
@@ -51,13 +53,15 @@ Plan Planner::plan_update(FileRecord& record, int64_t spare_block_count) {
   } else if (choice < 58) {
     plan_rename(plan);
   } else if (choice < 66 || state.type != S_IFREG || (choice < 70 && state.link.exists()) ||
-             (choice >= 70 && state.data_block_count == 0 && spare_block_count <= 0)) {
+             (choice >= 70 && state.data_block_count == 0 && spare_block_count <= 0 && !pool_)) {
     plan.operation = Operation::kSetattr;
     state.permissions = (state.permissions + 1) & ACCESSPERMS;
   } else if (choice < 70) {
     plan.operation = Operation::kLink;
     plan.location = state.link = draw_location(state);
     plan.node_count = count_distinct(inode_node_id, get_node_id(state.link));
+  } else if (state.data_block_count == 0 && pool_) {
+    plan_external_allocation(plan);
   } else if (state.data_block_count == 0) {
     plan_allocation(plan, spare_block_count);
   } else {
@@ -88,6 +92,10 @@ void Planner::plan_creation(Plan& plan, Operation operation, bool is_remote) {
                : operation == Operation::kMkdir ? S_IFDIR
                                                 : S_IFLNK;
   state.permissions = 0644;
+  if (pool_ && operation == Operation::kCreate) {
+    plan.pool = pool_->id;
+    state.pool_block_bytes = pool_->block_bytes;
+  }
 }
 
 void Planner::plan_removal(Plan& plan) {
@@ -131,6 +139,21 @@ void Planner::plan_allocation(Plan& plan, int64_t spare_block_count) {
   plan.node_count = count_distinct(state.inode.get_node_id(), plan.node_id);
   state.data_block_count = 1 + random_() % std::min(spare_block_count, kMaxAllocatedBlockCount);
   state.block_node_id = plan.node_id;
+}
+
+void Planner::plan_external_allocation(Plan& plan) {
+  FileState& state = plan.next_state;
+  plan.operation = Operation::kAllocate;
+  state.data_block_count = 1 + random_() % pool_->max_blocks_per_file;
+  // The library chooses the bitmap, which is usually on another node.
+  state.block_node_id = (state.inode.get_node_id() + 1) % node_count_;
+  plan.node_count = count_distinct(state.inode.get_node_id(), state.block_node_id);
+  if (draw_chance(50)) return;
+  plan.operation = Operation::kAllocateRename;
+  plan.location = std::exchange(state.name, draw_location(state));
+  plan.node_count = std::set{state.inode.get_node_id(), state.block_node_id,
+                             get_node_id(plan.location), get_node_id(state.name)}
+                        .size();
 }
 
 Plan Planner::plan_read(FileRecord& record) {

@@ -33,7 +33,7 @@ class FsWorker : public bench::Worker {
         options_(options),
         share_(std::move(share)),
         planner_(share_.directories, context.get_client().get_node_count(), options.zipf_exponent,
-                 context.get_random()),
+                 context.get_random(), share_.pool),
         node_mix_(options.node_mix.begin(), options.node_mix.end()),
         read_chance_(options.reads_per_update / (1 + options.reads_per_update)),
         spare_block_count_(share_.max_block_count),

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "fs_bench/operations.h"
 #include "fs_bench/workload.h"
 #include "fs_journal/journal.h"
 
@@ -23,6 +24,7 @@ struct ClientShare {
   std::vector<InodeId> directories;
   // Limit on the blocks that its files hold.
   int64_t max_block_count = 0;
+  std::optional<PoolShare> pool;
 };
 
 // `options` must outlive the worker.

@@ -7,6 +7,7 @@
 #include "fs/status.h"
 #include "fs_bench/job_start.h"
 #include "fs_bench/operations.h"
+#include "fs_bench/pool.h"
 #include "fs_bench/populated/populated_workload.h"
 #include "fs_bench/tree.h"
 #include "fs_bench/worker.h"
@@ -52,6 +53,9 @@ class FsWorkload : public bench::Workload {
     if (!options.overwrites_data) {
       MINITX_RETURN_IF_ERROR(Journal::check_replaceable(options_.journal_path));
     }
+    if (options_.pool_size != 0 && options_.scenario != Scenario::kMixed) {
+      return {StatusCode::kInvalidArgument, "--pool-size requires --scenario mixed"};
+    }
     MINITX_ASSIGN_OR_RETURN(const auto file_system, open_for_set_up(client, *bench_options_));
     MINITX_RETURN_IF_ERROR(
         make_status(file_system->wait(remove_finished_runs(*file_system, options)).error()));
@@ -68,6 +72,12 @@ class FsWorkload : public bench::Workload {
                             make_status_or(file_system->wait(prepare_directories(
                                 *file_system, options, std::move(specs),
                                 options_.scenario != Scenario::kSeparateDirectories))));
+    if (options_.pool_size != 0) {
+      const uint64_t file_count = uint64_t{files_per_client_} * options.total_client_count;
+      MINITX_ASSIGN_OR_RETURN(
+          pool_,
+          make_status_or(file_system->wait(prepare_pool(*file_system, options_, file_count))));
+    }
     MINITX_RETURN_IF_ERROR(create_shares(directories, usage.free_block_count));
     return make_status(
         file_system->wait(create_files(*file_system, client.get_node_count())).error());
@@ -158,6 +168,7 @@ class FsWorkload : public bench::Workload {
     for (uint32_t index = 0; index < client_count; ++index) {
       ClientShare& share = shares_.emplace_back();
       share.journal = journal_.get();
+      share.pool = pool_;
       share.records = journal_->get_records().subspan(index * files_per_client_, files_per_client_);
       share.max_block_count =
           free_block_count / kFreeSpaceDivisor / bench_options_->total_client_count;
@@ -177,7 +188,7 @@ class FsWorkload : public bench::Workload {
     const bool is_mixed = options_.scenario == Scenario::kMixed;
     std::vector<Plan> plans;
     for (const ClientShare& share : shares_) {
-      Planner planner(share.directories, node_count, 0, random_);
+      Planner planner(share.directories, node_count, 0, random_, pool_);
       for (FileRecord& record : share.records) {
         if (!std::bernoulli_distribution(get_existing_fraction())(random_)) continue;
         plans.push_back(planner.plan_create_or_unlink(record, is_mixed && random_() % 100 < 40));
@@ -202,6 +213,7 @@ class FsWorkload : public bench::Workload {
   // Independent of the seed, so that a repeated run has new names.
   uint32_t run_id_ = std::random_device()();
   uint32_t files_per_client_ = 0;
+  std::optional<PoolShare> pool_;
   bench::RandomEngine random_;
   std::unique_ptr<Journal> journal_;
   std::vector<ClientShare> shares_;
@@ -210,6 +222,8 @@ class FsWorkload : public bench::Workload {
 }  // namespace
 
 std::unique_ptr<bench::Workload> create_workload(FsOptions options) {
+  // FsWorkload refuses a pool in any other scenario than its mixed one.
+  if (options.pool_size != 0) return std::make_unique<FsWorkload>(std::move(options));
   if (options.scenario == Scenario::kJobStart) return create_job_start_workload(std::move(options));
   if (options.scenario == Scenario::kPopulated)
     return create_populated_workload(std::move(options));

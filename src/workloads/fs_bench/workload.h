@@ -31,6 +31,9 @@ struct FsOptions {
   uint32_t files_per_client = 0;
   // Never removes a file, so the directories grow. Not for kMixed.
   bool creates_only = false;
+  // Unless this is 0, the regular files of kMixed are external ones, in a pool of this size.
+  uint64_t pool_size = 0;
+  uint64_t pool_block_bytes = 64 << 10;
   // Keeps the acknowledged states in this file, for `minitx fs check --journal`.
   std::string journal_path;
 };

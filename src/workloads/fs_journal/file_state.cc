@@ -35,7 +35,12 @@ uint32_t make_frame_sequence(uint32_t name_variant, uint32_t frame_index) {
 }
 
 uint32_t FileState::get_block_count() const {
+  if (pool_block_bytes != 0) return 0;
   return name.exists() && type == S_IFDIR ? 1 : data_block_count;
+}
+
+uint64_t FileState::get_external_bytes() const {
+  return uint64_t{data_block_count} * pool_block_bytes;
 }
 
 std::string make_run_prefix(uint32_t run_id) { return fmt::format(FMT_COMPILE("{:08x}-"), run_id); }
@@ -66,18 +71,22 @@ bool is_run_name(const std::string& name) {
 
 std::string make_link_target(FileKey key) { return fmt::format("../shot{}", key.file_index); }
 
-std::string compare_attributes(const FileState& expected, const fs::Attributes& found) {
+std::string compare_attributes(FileState expected, const fs::Attributes& found) {
+  // In a journal of an earlier release, this field was padding.
+  if (!found.inode.is_external()) expected.pool_block_bytes = 0;
   const uint64_t link_count = expected.type == S_IFDIR || expected.link.exists() ? 2 : 1;
   const bool has_right_inode = !expected.has_inode_id() || found.inode == expected.inode;
   if (has_right_inode && found.mode == (expected.type | expected.permissions) &&
-      found.link_count == link_count && found.block_count == expected.get_block_count()) {
+      found.link_count == link_count && found.block_count == expected.get_block_count() &&
+      found.external_bytes == expected.get_external_bytes()) {
     return {};
   }
   return fmt::format(
-      "inode_number={} mode={:#o} link_count={} block_count={}, expected inode_number={} "
-      "mode={:#o} link_count={} block_count={}",
-      found.inode.number, found.mode, found.link_count, found.block_count, expected.inode.number,
-      expected.type | expected.permissions, link_count, expected.get_block_count());
+      "inode_number={} mode={:#o} link_count={} block_count={} external_bytes={}, expected "
+      "inode_number={} mode={:#o} link_count={} block_count={} external_bytes={}",
+      found.inode.number, found.mode, found.link_count, found.block_count, found.external_bytes,
+      expected.inode.number, expected.type | expected.permissions, link_count,
+      expected.get_block_count(), expected.get_external_bytes());
 }
 
 Task<std::string> compare_file(fs::FileSystem& file_system, FileKey key, FileState expected,

@@ -38,9 +38,13 @@ struct FileState {
   uint32_t last_sequence = 0;
   uint32_t data_block_count = 0;
   NodeId block_node_id = 0;
+  // This is the size of the data blocks of an external file, and 0 for any other file.
+  uint32_t pool_block_bytes = 0;
 
   bool has_inode_id() const { return inode.number != 0 && inode.generation != 0; }
+  // Returns the blocks in the cluster.
   uint32_t get_block_count() const;
+  uint64_t get_external_bytes() const;
 };
 
 inline constexpr uint32_t kMaxFrameCount = 1 << 13;
@@ -58,7 +62,7 @@ bool is_run_name(const std::string& name);
 std::string make_link_target(FileKey key);
 
 // Returns how `found` differs from `expected`, or an empty string.
-std::string compare_attributes(const FileState& expected, const fs::Attributes& found);
+std::string compare_attributes(FileState expected, const fs::Attributes& found);
 // Returns how the file system differs from `expected`, or an empty string. The names that only
 // `other` has must be absent.
 Task<std::string> compare_file(fs::FileSystem& file_system, FileKey key, FileState expected,

@@ -1,0 +1,316 @@
+// External pools with killed and paused clients, rollbacks and damaged metadata.
+#include <set>
+
+#include "fs/inodes.h"
+#include "fs/pool_format.h"
+#include "minitx/fs/parallel.h"
+#include "pool_fixture.h"
+
+namespace minitx::fs {
+namespace {
+
+using testing::IsEmpty;
+using enum ProblemKind;
+
+constexpr uint64_t kBlock = kPoolBlockBytes;
+
+bool has_write(const Minitransaction& items) {
+  return std::ranges::any_of(items.get_items(),
+                             [](const auto& item) { return item.kind == ItemKind::kWrite; });
+}
+
+class PoolFaultTest : public PoolFixture {
+ protected:
+  // Runs the task in a new process, which is killed after `update_count` updates. Returns whether
+  // the task ended before that.
+  bool run_until_killed(uint64_t update_count,
+                        const std::function<Task<>(FileSystem&)>& make_task) {
+    Process& process = start_process();
+    process.client.on_execute = [&](const Minitransaction& items, const auto&) {
+      if (has_write(items) && update_count-- == 0) process.kill();
+    };
+    (void)fs_->wait(make_task(*process.file_system));
+    cluster_.run_until_idle();
+    const bool is_complete = !process.client.is_killed();
+    process.kill();
+    process.file_system.reset();
+    return is_complete;
+  }
+};
+
+TEST_F(PoolFaultTest, AllocationAndPublicationAreDurableUnderEarlyAcknowledgments) {
+  Process& process = start_process({.ack = Acknowledgment::kEarly});
+  Acknowledgment last_ack = Acknowledgment::kEarly;
+  process.client.on_execute = [&](const Minitransaction& items, const ExecuteOptions& options) {
+    if (has_write(items)) last_ack = options.ack;
+  };
+  const ExtentAllocation allocation = run_task(process->allocate_extent(file_, 1));
+  EXPECT_EQ(std::exchange(last_ack, Acknowledgment::kEarly), Acknowledgment::kDurable);
+  run_task(process->publish_extents(file_, {{allocation, 0, 1}}));
+  EXPECT_EQ(last_ack, Acknowledgment::kDurable);
+  process.client.on_execute = {};
+}
+
+TEST_F(PoolFaultTest, ARollbackOfATruncationRestoresItsExtents) {
+  write_fragments(file_, 200);
+  Process& process = start_process({.ack = Acknowledgment::kEarly});
+  const ExtentAllocation allocation = run_task(process->allocate_extent(file_, 1));
+  cluster_.run_until_idle();
+  cluster_.save_state();
+  run_task(process->truncate(file_, 100 * kBlock));
+  cluster_.roll_back();
+  run_task(process->publish_extents(file_, {{allocation, kBlock, kBlock}}));
+  cluster_.run_for(kRecoveryTime);
+  EXPECT_EQ(get_used_block_count(), 201);
+  EXPECT_EQ(expect_consistent().extent_count, 201);
+}
+
+TEST_F(PoolFaultTest, TheBlocksOfADeadClientAreFreedOnlyOnRequest) {
+  Process& process = start_process();
+  const ExtentAllocation allocation = run_task(process->allocate_extent(file_, 3 * kBlock));
+  const UnpublishedExtent listed = run_task(fs_->list_unpublished_extents(pool_.id)).at(0);
+  EXPECT_EQ(std::tuple(listed.pool_offset, listed.length, listed.process_id, listed.is_abandoned),
+            std::tuple(allocation.pool_offset, allocation.length, getpid(), false));
+  EXPECT_EQ(get_errno(fs_->free_abandoned_extents(pool_.id, listed.client_id)), EBUSY);
+  EXPECT_EQ(get_errno(process->free_abandoned_extents(pool_.id, listed.client_id)), EBUSY);
+
+  process.kill();
+  cluster_.run_for(10 * kRecoveryTime);
+  run_task(fs_->reclaim_abandoned());
+  run_task(fs_->unlink(root_, "file"));
+  EXPECT_TRUE(run_task(fs_->list_unpublished_extents(pool_.id)).at(0).is_abandoned);
+  EXPECT_EQ(get_errno(fs_->remove_pool("disks")), EBUSY);
+  EXPECT_EQ(run_task(fs_->free_abandoned_extents(pool_.id, listed.client_id + 1)), 0);
+  EXPECT_EQ(run_task(fs_->free_abandoned_extents(pool_.id, listed.client_id)), 3 * kBlock);
+  EXPECT_EQ(get_used_block_count(), 0);
+  EXPECT_EQ(expect_consistent().unpublished_extent_count, 0);
+}
+
+TEST_F(PoolFaultTest, AClientThatEndsNormallyKeepsItsAllocations) {
+  Process& process = start_process();
+  run_task(process->allocate_extent(file_, 1));
+  process.file_system.reset();
+  EXPECT_TRUE(run_task(fs_->list_unpublished_extents(pool_.id)).at(0).is_abandoned);
+}
+
+TEST_F(PoolFaultTest, AClientThatExpiredByMistakeCanStillPublish) {
+  Process& process = start_process();
+  const ExtentAllocation allocation = run_task(process->allocate_extent(file_, 1));
+  pause_until_expired(process);
+  cluster_.run_for(kRecoveryTime);
+  run_task(process->publish_extents(file_, {{allocation, 0, 1}}));
+  EXPECT_EQ(expect_consistent().extent_count, 1);
+}
+
+TEST_F(PoolFaultTest, AFencedClientCannotPublishOrFreeReusedBlocks) {
+  const Pool pool = run_task(fs_->create_pool("one block", kBlock, kBlock));
+  const InodeId file = create_external_file("other", pool);
+  Process& process = start_process();
+  const ExtentAllocation allocation = run_task(process->allocate_extent(file, 1));
+  process.client.pause();
+  free_all_abandoned_extents(pool);
+  run_task(write_extents(*fs_, file, 0, 10));
+  process.client.resume();
+  EXPECT_EQ(get_errno(process->publish_extents(file, {{allocation, kBlock, 1}})), ESTALE);
+  run_task(process->cancel_extent(allocation));
+  EXPECT_EQ(get_used_block_count(pool), 1);
+  expect_consistent();
+}
+
+TEST_F(PoolFaultTest, AFailedCancellationIsRepeatedInTheBackground) {
+  Process& process = start_process({.timeout = std::chrono::milliseconds(50)});
+  const ExtentAllocation kept = run_task(process->allocate_extent(file_, kBlock));
+  const ExtentAllocation cancelled = run_task(process->allocate_extent(file_, 2 * kBlock));
+  cluster_.stopped_node_ids = {file_.get_node_id()};
+  EXPECT_EQ(get_errno(process->cancel_extent(cancelled)), ETIMEDOUT);
+  cluster_.stopped_node_ids.clear();
+  cluster_.run_for(kRecoveryTime);
+  EXPECT_EQ(get_used_block_count(), 1);
+  run_task(process->publish_extents(file_, {{kept, 0, 1}}));
+}
+
+TEST_F(PoolFaultTest, AllocationsAvoidTheSectionsOfAnUnavailableNode) {
+  cluster_.stopped_node_ids = {pool_.id.inode.get_node_id() == 1 ? 2U : 1U};
+  for (int index = 0; index < 20; ++index) {
+    Process& process = start_process({.timeout = std::chrono::seconds(2)});
+    EXPECT_EQ(get_errno(process->allocate_extent(file_, 1)), 0);
+  }
+  cluster_.stopped_node_ids.clear();
+  EXPECT_EQ(expect_consistent().unpublished_extent_count, 20);
+}
+
+TEST_F(PoolFaultTest, AClientThatHasLostItsLockCannotPublish) {
+  Process& process = start_process();
+  run_task(process->set_lock(file_, {.mode = LockMode::kExclusive}));
+  const ExtentAllocation allocation = run_task(process->allocate_extent(file_, 1));
+  pause_until_expired(process);
+  EXPECT_EQ(get_errno(process->publish_extents(file_, {{allocation, 0, 1}})), EIO);
+  run_task(process->cancel_extent(allocation));
+  EXPECT_EQ(get_used_block_count(), 0);
+}
+
+TEST_F(PoolFaultTest, AKillAfterAnyUpdateLeaksNothing) {
+  uint64_t update_count = 0;
+  for (bool is_complete = false; !is_complete; ++update_count) {
+    const InodeId large = create_external_file("large", pool_);
+    write_fragments(large, 900);
+    is_complete = run_until_killed(update_count, [&](FileSystem& file_system) -> Task<> {
+      co_await write_extents(file_system, large, 0, 5 * kBlock);
+      co_await file_system.truncate(large, 1150 * kBlock);
+      co_return co_await file_system.unlink(root_, "large");
+    });
+    expect_consistent();
+    cluster_.run_for(kRecoveryTime);
+    free_all_abandoned_extents(pool_);
+    (void)fs_->wait(fs_->unlink(root_, "large"));
+    ASSERT_EQ(get_used_block_count(), 0) << update_count;
+    // The root, the file, the pool and its directory.
+    expect_no_references(4);
+  }
+  EXPECT_GE(update_count, 8);
+}
+
+TEST_F(PoolFaultTest, AnInterruptedRemovalOfAPoolCanBeRepeated) {
+  uint64_t closed_count = 0;
+  bool is_complete = false;
+  for (uint64_t update_count = 0; !is_complete; ++update_count) {
+    const Pool pool = run_task(fs_->create_pool("other", 600 * kBytesPerBitmap, kBlock));
+    const InodeId file = create_external_file("other", pool);
+    // Stores every summary. Their addresses are in the inode and in two pointer blocks.
+    for (uint64_t offset = 0; offset < pool.size; offset += 200 * kBytesPerBitmap) {
+      run_task(write_extents(*fs_, file, offset, 200 * kBytesPerBitmap));
+    }
+    run_task(fs_->unlink(root_, "other"));
+    is_complete = run_until_killed(
+        update_count, [](FileSystem& file_system) { return file_system.remove_pool("other"); });
+    expect_consistent();
+    const Result<Pool> found = fs_->wait(fs_->find_pool("other"));
+    if (!found.ok()) continue;
+    closed_count += found->is_closed ? 1 : 0;
+    run_task(fs_->remove_pool("other"));
+  }
+  EXPECT_EQ(closed_count, 4);
+  EXPECT_EQ(expect_consistent().block_count, 2);
+}
+
+TEST_F(PoolFaultTest, ARemovalThatRacesAnAllocationNeverLetsBothSucceed) {
+  std::set<bool> removal_outcomes;
+  Process& writer = start_process();
+  for (int round = 0; round < 60; ++round) {
+    const std::string name = std::to_string(round);
+    const InodeId file =
+        create_external_file(name, run_task(fs_->create_pool(name, kBlock, kBlock)));
+    run_task(writer->cancel_extent(run_task(writer->allocate_extent(file, 1))));
+    std::array<bool, 2> has_succeeded = {};
+    const std::function<Task<>(size_t)> race = [&](size_t index) -> Task<> {
+      if (index == 0) {
+        const Result<> removed = co_await fs_->remove_pool(name).capture();
+        has_succeeded[0] = removed.ok();
+        co_return kDone;
+      }
+      for (int step = 0; step < round % 15; ++step) co_await writer->get_attributes(file);
+      const Result<ExtentAllocation> allocation =
+          co_await writer->allocate_extent(file, 1).capture();
+      has_succeeded[1] = allocation.ok();
+      EXPECT_THAT(allocation.error().number, testing::AnyOf(0, ESTALE));
+      co_return kDone;
+    };
+    run_task(run_in_parallel(2, 2, race));
+    EXPECT_NE(has_succeeded[0], has_succeeded[1]);
+    removal_outcomes.insert(has_succeeded[0]);
+  }
+  EXPECT_EQ(removal_outcomes.size(), 2);
+  expect_consistent();
+}
+
+// Plants each kind of damage, and expects that check_file_system reports it.
+class PoolCheckTest : public PoolFixture {
+ protected:
+  PoolCheckTest() {
+    write_fragments(file_, 10);
+    run_task(write_extents(*fs_, small_, 0, kBlock));
+    EXPECT_THAT(list_problems(), IsEmpty());
+  }
+
+  template <typename T>
+  T read_value(Address address) {
+    Minitransaction items;
+    items.read(get_node_id(address), get_offset(address), sizeof(T));
+    return parse_bytes<T>(cluster_.execute_now(items).reads[0]);
+  }
+  // Applies `change` to the stored value, lists the problems, and restores the value.
+  template <typename T>
+  std::set<ProblemKind> list_problems_after(Address address,
+                                            const std::function<void(T&)>& change) {
+    const auto write_value = [&](const T& value) {
+      cluster_.execute_now(
+          Minitransaction().write(get_node_id(address), get_offset(address), view_bytes(value)));
+    };
+    const T original = read_value<T>(address);
+    T changed = original;
+    change(changed);
+    write_value(changed);
+    std::set<ProblemKind> kinds = list_problems();
+    write_value(original);
+    return kinds;
+  }
+  std::set<ProblemKind> list_problems() {
+    std::set<ProblemKind> kinds;
+    for (const Problem& problem : run_check().problems) kinds.insert(problem.kind);
+    return kinds;
+  }
+  static Address get_root_address(InodeId file) {
+    return MINITX_INODE_FIELD(file, pointers).get_address();
+  }
+
+  InodeId small_ = create_external_file("small", pool_);
+};
+
+TEST_F(PoolCheckTest, DamagedBitmap) {
+  const Address bitmap = read_value<ExtentRoot>(get_root_address(small_)).entries[0].address;
+  const auto check = [&](const std::function<void(PoolBitmap&)>& change) {
+    return list_problems_after(bitmap, change);
+  };
+  EXPECT_EQ(check([](auto& value) { value.tag = 0; }), std::set({kInvalidPool}));
+  EXPECT_EQ(check([](auto& value) { value.words[9] = 1; }), std::set({kLeakedSpace, kInvalidPool}));
+  EXPECT_EQ(check([](auto& value) { --value.words[0]; }), std::set({kUnmarkedSpace, kInvalidPool}));
+}
+
+TEST_F(PoolCheckTest, DamagedSummary) {
+  const Address summary = read_value<ExtentRoot>(get_root_address(small_)).entries[0].summary;
+  const auto check = [&](const std::function<void(PoolSummary&)>& change) {
+    return list_problems_after(summary, change);
+  };
+  EXPECT_EQ(check([](auto& value) { value.header.tag = 0; }), std::set({kInvalidPool}));
+  EXPECT_EQ(check([](auto& value) { ++value.header.used_count; }), std::set({kInvalidPool}));
+  EXPECT_EQ(check([](auto& value) { ++value.used_counts[0]; }), std::set({kInvalidPool}));
+}
+
+TEST_F(PoolCheckTest, DamagedRoot) {
+  const auto check = [&](const std::function<void(ExtentRoot&)>& change) {
+    return list_problems_after(get_root_address(small_), change);
+  };
+  EXPECT_EQ(check([](auto& root) { ++root.used_count; }), std::set({kBlockCountMismatch}));
+  EXPECT_EQ(check([](auto& root) { root.entries[0].pool_offset -= kBlock; }),
+            std::set({kLeakedSpace, kSharedSpace}));
+  EXPECT_EQ(check([](auto& root) { root.pool.inode.generation ^= 16; }),
+            std::set({kLeakedSpace, kInvalidExtent}));
+  EXPECT_EQ(check([](auto& root) { root.entries[0].address ^= kBlockBytes; }),
+            std::set({kLeakedSpace, kInvalidExtent}));
+  EXPECT_EQ(check([](auto& root) { root.entries[0].file_offset = kBlock; }),
+            std::set({kLeakedSpace, kInvalidExtent, kBlockCountMismatch}));
+}
+
+TEST_F(PoolCheckTest, DamagedNode) {
+  const ExtentEntry child = read_value<ExtentRoot>(get_root_address(file_)).entries[0];
+  const auto check = [&](const std::function<void(ExtentNode&)>& change) {
+    return list_problems_after(child.address, change);
+  };
+  const std::set expected = {kLeakedSpace, kInvalidExtent, kBlockCountMismatch};
+  EXPECT_EQ(check([](auto& node) { ++node.version; }), expected);
+  EXPECT_EQ(check([](auto& node) { std::swap(node.entries[1], node.entries[2]); }), expected);
+  EXPECT_TRUE(check([&](auto& node) { node.entries = {child}; }).contains(kSharedSpace));
+}
+
+}  // namespace
+}  // namespace minitx::fs
