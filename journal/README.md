@@ -14,6 +14,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [durable-failed-compares](durable-failed-compares.md) | A durable session waits for the bytes of a failed compare, and what that costs a hot loop. |
 | | [overload](overload.md) | A backlog at the node, and a window at the client. |
 | | [scheduler](scheduler.md) | Classes, fairness and deadlines in place of that backlog, and what heavy clients cost. |
+| | [large-reply-stalls](large-reply-stalls.md) | Why large reads deposed a primary on an idle virtual machine. |
 | | [backpressure](backpressure.md) | Large requests and replies wait for their connection. |
 | | [exhausted-bitmaps](exhausted-bitmaps.md) | Allocations that find too few bits wait and fail as a batch. |
 | Rollback | [dependency-granularity](dependency-granularity.md) | Dependencies per range with an age limit, compared with dependencies per node. |

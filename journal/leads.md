@@ -21,16 +21,3 @@ Independent model-run tests also reported these from reading the code. They are 
 - After a restore of etcd, a replaced manager might lead again.
 - A mount might reply to a delayed create with a size from before another mount's write. Pauses, slow disks and partitions did not show it.
 - `register_large_update` ignores the cost of add and maximize items, which might break the 200 ms. Twelve crashes did not show it.
-
-## Failovers under concurrent large reads
-
-`test_concurrent_large_reads` with three replicas and 48 reads of 16 MiB failed in three consecutive runs of `scripts/test` on an otherwise idle machine. Followers found the primary silent, so
-it failed over several times. Every answer was right, but needed up to seven attempts. It first looked like a regression, but more runs showed it in 0.4.0 too. The cause is not known.
-
-| Experiment | 900511b | d36598d |
-|---|---|---|
-| `pytest -n8 --dist loadgroup tests/integration/test_address_space.py tests/integration/test_backpressure.py` on an idle machine | 1 of 5 runs fails | 2 of 2 fail; so do 2 of 3 of 7974cd9, whose servers are those of 0.4.0 |
-| The one case alone, on a busy machine | 0 of 54 | 0 of 53 |
-| All large reads, with memory whose first use costs 2 s per GiB | 0 of 2 | Not run |
-
-The first guess was the sanitizer build and clang-tidy, which start just before that test. Starting them after pytest did not help, and was undone.

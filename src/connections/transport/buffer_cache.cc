@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "base/huge_pages.h"
 
 namespace minitx {
 
@@ -11,7 +10,6 @@ void Buffer::resize(size_t new_capacity) {
   data.reset(static_cast<char*>(std::realloc(data.release(), new_capacity)));
   MINITX_CHECK(data != nullptr, "out of memory: capacity={}", new_capacity);
   capacity = new_capacity;
-  advise_huge_block(data.get(), capacity);
 }
 
 Buffer BufferCache::take_buffer(size_t min_capacity) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/huge_pages.h"
+
 namespace minitx {
 
 FrameReader::Frame FrameReader::assemble_frame(ByteView& input, size_t max_length,
@@ -28,6 +30,9 @@ bool FrameReader::fill_buffer(ByteView& input, size_t target_size) {
   const size_t copy_size = std::min(input.size(), target_size - size_);
   if (size_ + copy_size > buffer_.capacity) {
     buffer_.resize(std::min(target_size, 2 * (size_ + copy_size)));
+    // This buffer fills over many passes. A send buffer fills in one step, and gets no huge pages,
+    // because zeroing them can stall a virtual machine. See journal/large-reply-stalls.md.
+    advise_huge_block(buffer_.data.get(), buffer_.capacity);
   }
   std::memcpy(buffer_.data.get() + size_, input.data(), copy_size);
   size_ += copy_size;

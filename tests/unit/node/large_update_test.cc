@@ -56,6 +56,20 @@ TEST(LargeUpdateTest, ReadWithManyItemsRunsAlthoughNothingIsPersisted) {
   EXPECT_EQ(client.get_verdict(read, 0), Verdict::kCommitted);
 }
 
+TEST(LargeReadTest, RunsAfterItsAnnouncementHasLeft) {
+  constexpr uint32_t kReadBytes = 16 << 20;
+  ScriptedCluster cluster(1, kReadBytes);
+  ScriptedClient client(cluster, 1);
+  cluster.persist_log(0);
+  cluster.get_log(0).set_unsent_announcement(true);
+  auto read = client.create_attempt(Minitransaction().read(0, 0, kReadBytes));
+  EXPECT_EQ(client.deliver_prepare(read, 0), std::nullopt);
+  EXPECT_EQ(cluster.get_log(0).get_announced_bytes(), kReadBytes);
+  cluster.get_log(0).set_unsent_announcement(false);
+  cluster.persist_log(0);
+  EXPECT_EQ(client.get_verdict(read, 0), Verdict::kCommitted);
+}
+
 class WriteBurstTest : public testing::Test {
  protected:
   // Returns whether the update commits, and its result may be given early.

@@ -73,12 +73,18 @@ ReplyCondition get_success_condition(const Request& request, PrimaryContext& con
 
 // Returns false if the followers have yet to learn that `request` takes a long step. The same pass
 // can commit all open votes.
-bool announce_update(const Request& request, PrimaryContext& context) {
+bool announce_long_step(const Request& request, PrimaryContext& context) {
   const bool has_many_items =
       request.prepare.items.size() * kIntegerCostBytes > kMaxSmallUpdateBytes;
-  if (!(request.is_large_update || has_many_items) || !request.prepare.is_update) return true;
-  context.log.announce_request(count_logged_bytes(request) + get_integer_cost(request.prepare) +
-                               context.speculation.get_reserved_bytes());
+  const size_t read_bytes = count_read_bytes(request.prepare);
+  if ((request.is_large_update || has_many_items) && request.prepare.is_update) {
+    context.log.announce_request(count_logged_bytes(request) + get_integer_cost(request.prepare) +
+                                 context.speculation.get_reserved_bytes());
+  } else if (read_bytes > kMaxSmallUpdateBytes) {
+    context.log.announce_request(read_bytes);
+  } else {
+    return true;
+  }
   return !context.log.has_unsent_announcement();
 }
 
@@ -150,7 +156,7 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
     reply_abort(request, status);
   } else if (apply_reservation_step(request) && !defer_request(request)) {
     // Before the first run, the same pass can decode further requests with many items.
-    announce_update(request, context_);
+    announce_long_step(request, context_);
     admitted_request = &request;
   }
   return true;
@@ -334,7 +340,7 @@ bool Executor::acquire_resources(Request& request) {
   }
   register_large_update(request);
   if (!load_items(request.prepare, context_.state.get_image()) || !status.ok() ||
-      awaits_early_results(request) || !announce_update(request, context_)) {
+      awaits_early_results(request) || !announce_long_step(request, context_)) {
     enter_stage(request, Request::Stage::kAwaitingResource);
     resource_waiters_.insert(request.priority);
   } else if (!output_gate_.admit_request(request)) {

@@ -80,12 +80,16 @@ void copy_borrowed_message(Request& request) {
   }
 }
 
-size_t count_logged_bytes(const Request& update) {
-  size_t byte_count = update.encoded_prepare.size();
-  for (const PrepareItem& item : update.prepare.items) {
+size_t count_read_bytes(const Prepare& prepare) {
+  size_t byte_count = 0;
+  for (const PrepareItem& item : prepare.items) {
     if (item.kind == ItemKind::kRead) byte_count += item.length;
   }
   return byte_count;
+}
+
+size_t count_logged_bytes(const Request& update) {
+  return update.encoded_prepare.size() + count_read_bytes(update.prepare);
 }
 
 void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request) {

@@ -56,6 +56,7 @@ void copy_borrowed_message(Request& request);
 
 // Returns about the size of its log record, which includes the results of its read items.
 size_t count_logged_bytes(const Request& update);
+size_t count_read_bytes(const Prepare& prepare);
 
 // Fills `request` from a vote in the log of `node_id`.
 void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request);
