@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/backoff.h"
+#include "protocol/cluster_observer.h"
 
 namespace minitx {
 namespace {
@@ -16,24 +16,27 @@ constexpr int kMaxReconnectFactor = 6;
 ManagerLink::ManagerLink(const ClusterConfig& config, const ReplicaOptions& options,
                          Scheduler& scheduler, Network& network, Observer& observer)
     : addresses_(list_manager_addresses(config.managers)),
-      options_(options),
-      scheduler_(scheduler),
-      network_(network),
       observer_(observer),
-      channel_([this](ByteView message) { return handle_message(message); },
-               [this] { handle_close(); }),
+      channel_({options.reconnect_interval, options.reconnect_interval * kMaxReconnectFactor,
+                options.manager_timeout, options.manager_timeout, options.report_interval},
+               scheduler, network, *this),
       watcher_(config.cluster_id, WatcherKind::kReplica, scheduler, network,
                [this](size_t index) { follow_leader(index); }),
-      timer_(scheduler),
-      report_timer_(scheduler) {}
+      report_timer_(scheduler) {
+  channel_.set_address_count(addresses_.size());
+}
 
 void ManagerLink::start() {
-  if (timer_.is_pending()) return;
+  if (is_started()) return;
   connect();
   watcher_.set_addresses(addresses_);
 }
 
-bool ManagerLink::handle_message(ByteView message) {
+Status ManagerLink::handle_message(ByteView message) {
+  return accept_message(message) ? Status() : make_unexpected_message_error(message);
+}
+
+bool ManagerLink::accept_message(ByteView message) {
   // Another server may have the address of a stopped manager.
   if (const auto refusal = decode_message<Refusal>(message);
       refusal && is_foreign_server_refusal({refusal->code, {}})) {
@@ -43,39 +46,45 @@ bool ManagerLink::handle_message(ByteView message) {
     }
     return false;
   }
-  unanswered_report_count_ = 0;
+  channel_.record_answer();
   silent_indexes_.erase(manager_index_);
   if (const auto list = decode_message<ManagerAddresses>(message)) {
     return std::ranges::count(list->addresses, addresses_[manager_index_]) == 0 ||
            observer_.is_manager_list_outdated(list->addresses) || set_addresses(list->addresses);
   }
   if (get_message_type(message) == CurrentBallot::kType) {
-    retry_count_ = 0;
+    channel_.reset_failures();
     silent_indexes_.clear();
     is_registered_ = true;
     reconnect_index_.reset();
-    is_leader_announced_ = false;
   }
   return observer_.handle_manager_message(message);
 }
 
-void ManagerLink::handle_close() {
-  if (is_registered_) {
+void ManagerLink::handle_failure(const Status& /*reason*/, ChannelState last_state) {
+  if (std::exchange(is_registered_, false)) {
     reconnect_index_ = manager_index_;
   } else if (!is_relayed_ && reconnect_index_ == manager_index_) {
     reconnect_index_.reset();
   }
-  try_next_manager();
+  if (last_state == ChannelState::kTimedOut) reconnect_index_.reset();
+  if (channel_.reopen_if_stale()) return;
+  if (last_state != ChannelState::kAnswered) {
+    silent_indexes_.insert(manager_index_);
+    if (!is_relayed_ && choose_relay()) return connect(/*is_relayed=*/true);
+  }
+  manager_index_ = (manager_index_ + 1) % addresses_.size();
+  channel_.schedule_retry(/*delay_divisor=*/addresses_.size());
 }
 
 void ManagerLink::follow_leader(size_t index) {
   if (index == manager_index_ && channel_.is_open() && !is_relayed_) {
-    is_leader_announced_ = !is_registered_;
+    if (!is_registered_) channel_.expect_stale_refusal();
     return;
   }
   manager_index_ = index;
   is_registered_ = false;
-  retry_count_ = 0;
+  channel_.reset_failures();
   connect();
 }
 
@@ -84,25 +93,26 @@ bool ManagerLink::set_addresses(const std::vector<std::string>& addresses) {
   if (addresses == addresses_) return true;
   const auto current = std::ranges::find(addresses, addresses_[manager_index_]);
   addresses_ = addresses;
+  channel_.set_address_count(addresses_.size());
   manager_index_ = (current - addresses.begin()) % addresses.size();
   silent_indexes_.clear();
   reconnect_index_.reset();
-  if (!timer_.is_pending()) return true;
+  if (!is_started()) return true;
   watcher_.set_addresses(addresses_);
   if (current == addresses.end()) renew_registration();
   return true;
 }
 
 void ManagerLink::renew_registration() {
-  if (!timer_.is_pending()) return;
+  if (!is_started()) return;
   is_registered_ = false;
   connect();
 }
 
 void ManagerLink::retry_managers() {
   silent_indexes_.clear();
-  retry_count_ = 0;
-  if (timer_.is_pending() && !channel_.is_open()) connect();
+  channel_.reset_failures();
+  if (is_started() && !channel_.is_open()) connect();
 }
 
 bool ManagerLink::choose_relay() {
@@ -115,41 +125,15 @@ bool ManagerLink::choose_relay() {
 
 void ManagerLink::connect(bool is_relayed) {
   is_relayed_ = is_relayed;
-  is_leader_announced_ = false;
-  channel_.connect(network_, addresses_[is_relayed ? relay_index_ : manager_index_]);
-  unanswered_report_count_ = 0;
-  observer_.send_registration(channel_, is_relayed ? std::optional(manager_index_) : std::nullopt);
-  send_periodic_report();
-}
-
-void ManagerLink::try_next_manager() {
-  if (is_leader_announced_) return connect();
-  channel_.close();
-  is_registered_ = false;
-  if (unanswered_report_count_ > 0) {
-    silent_indexes_.insert(manager_index_);
-    if (!is_relayed_ && choose_relay()) return connect(/*is_relayed=*/true);
-  }
-  manager_index_ = (manager_index_ + 1) % addresses_.size();
-  const Duration interval = options_.reconnect_interval;
-  const Duration delay = draw_backoff(scheduler_, interval, retry_count_++ / addresses_.size(),
-                                      interval * kMaxReconnectFactor);
-  timer_.start_after(delay / addresses_.size(), [this] { connect(); });
-}
-
-void ManagerLink::send_periodic_report() {
-  // Counting reports, not time, ignores a pause of this process.
-  if (unanswered_report_count_++ * options_.report_interval >= options_.manager_timeout) {
-    reconnect_index_.reset();
-    return try_next_manager();
-  }
-  timer_.start_after(options_.report_interval, [this] { send_periodic_report(); });
-  observer_.send_report(channel_);
+  observer_.send_registration(
+      channel_.connect(addresses_[is_relayed ? relay_index_ : manager_index_]),
+      is_relayed ? std::optional(manager_index_) : std::nullopt);
+  channel_.await_answer();
 }
 
 void ManagerLink::schedule_report() {
   if (report_timer_.is_pending()) return;
-  report_timer_.defer([this] { observer_.send_report(channel_); });
+  report_timer_.defer([this] { send_probe(); });
 }
 
 }  // namespace minitx

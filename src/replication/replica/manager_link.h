@@ -6,12 +6,11 @@
 
 #include "control/control_messages.h"
 #include "protocol/leader_watcher.h"
-#include "protocol/message_channel.h"
 #include "replica/replica_options.h"
 
 namespace minitx {
 
-class ManagerLink {
+class ManagerLink final : private ReconnectingChannel::Owner {
  public:
   class Observer {
    public:
@@ -39,7 +38,7 @@ class ManagerLink {
   void renew_registration();
   // Sends a report at the end of this pass.
   void schedule_report();
-  MessageChannel& get_channel() { return channel_; }
+  MessageChannel& get_channel() { return channel_.get_channel(); }
 
   // Returns whether the leading manager has admitted the replica on the current connection.
   bool is_registered() const { return is_registered_; }
@@ -47,7 +46,7 @@ class ManagerLink {
   // that manager has failed, nor any attempt has timed out.
   bool is_reconnecting() const { return reconnect_index_.has_value(); }
   // Returns whether every manager has been tried without a registration.
-  bool has_tried_all_managers() const { return retry_count_ >= addresses_.size(); }
+  bool has_tried_all_managers() const { return channel_.get_failure_count() >= addresses_.size(); }
   // Leaves out the managers whose last connection ended unanswered. A standby's refusal is an
   // answer.
   size_t get_reachable_count() const { return addresses_.size() - silent_indexes_.size(); }
@@ -56,35 +55,28 @@ class ManagerLink {
   void retry_managers();
 
  private:
-  bool handle_message(ByteView message);
-  void handle_close();
+  bool is_started() const { return channel_.get_state() != ChannelState::kStopped; }
+  void open_connection() override { connect(); }
+  Status handle_message(ByteView message) override;
+  void handle_failure(const Status& reason, ChannelState last_state) override;
+  void send_probe() override { observer_.send_report(get_channel()); }
+  bool accept_message(ByteView message);
   void follow_leader(size_t index);
   void connect(bool is_relayed = false);
   // Moves relay_index_ to the next manager that has answered. Returns false if there is none.
   bool choose_relay();
-  void try_next_manager();
-  void send_periodic_report();
 
   std::vector<std::string> addresses_;
-  const ReplicaOptions& options_;
-  Scheduler& scheduler_;
-  Network& network_;
   Observer& observer_;
-  MessageChannel channel_;
+  ReconnectingChannel channel_;
   LeaderWatcher watcher_;
   size_t manager_index_ = 0;
   // The connection to manager_index_ goes through the manager at relay_index_.
   bool is_relayed_ = false;
   size_t relay_index_ = 0;
-  uint32_t retry_count_ = 0;
-  uint32_t unanswered_report_count_ = 0;
   bool is_registered_ = false;
   std::optional<size_t> reconnect_index_;
-  // The manager has announced its leadership, but may have refused this connection just before.
-  bool is_leader_announced_ = false;
   std::set<size_t> silent_indexes_;
-  // Sends the next periodic report, or reconnects.
-  Timer timer_;
   std::string last_refusal_;
   Timer report_timer_;
 };

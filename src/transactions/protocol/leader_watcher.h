@@ -4,8 +4,7 @@
 
 #include <list>
 
-#include "env/scheduler.h"
-#include "protocol/handshake.h"
+#include "protocol/reconnecting_channel.h"
 
 namespace minitx {
 
@@ -34,25 +33,22 @@ class LeaderWatcher {
   size_t count_answering_managers() const;
 
  private:
-  class Watch final : private ConnectionHandler {
+  class Watch final : private ReconnectingChannel::Owner {
    public:
-    Watch(LeaderWatcher& watcher, size_t index, std::string address);
+    Watch(LeaderWatcher& watcher, size_t index, const std::string& address);
 
-    bool has_answered() const { return has_answered_; }
+    bool has_answered() const;
 
    private:
-    void open_connection();
-    void send_probe();
-    void handle_message(ByteView message) override;
-    void handle_close(const Status& reason) override;
+    void open_connection() override { connect(channel_.get_address()); }
+    void connect(const std::string& address);
+    void send_probe() override { channel_.get_channel().send(SubscriptionProbe{}); }
+    Status handle_message(ByteView message) override;
+    void handle_failure(const Status& reason, ChannelState last_state) override;
 
     LeaderWatcher& watcher_;
     const size_t index_;
-    const std::string address_;
-    std::unique_ptr<Connection> connection_;
-    bool awaits_answer_ = false;
-    bool has_answered_ = false;
-    Timer timer_;
+    ReconnectingChannel channel_;
   };
 
   const ClusterId cluster_id_;

@@ -47,6 +47,8 @@ class MessageChannel final : private ConnectionHandler {
   std::unique_ptr<Connection> release() { return std::move(connection_); }
 
   bool is_open() const { return connection_ != nullptr; }
+  // Valid in the close callback.
+  const Status& get_close_reason() const { return close_reason_; }
   // Precondition: is_open().
   Connection& get_connection() { return *connection_; }
 
@@ -64,7 +66,8 @@ class MessageChannel final : private ConnectionHandler {
   void handle_message(ByteView message) override {
     if (!on_message_(message)) handle_close({});
   }
-  void handle_close(const Status&) override {
+  void handle_close(const Status& reason) override {
+    close_reason_ = reason;
     close();
     on_close_();
   }
@@ -84,6 +87,7 @@ class MessageChannel final : private ConnectionHandler {
   absl::AnyInvocable<void()> on_progress_;
   absl::AnyInvocable<void()> on_drain_;
   std::unique_ptr<Connection> connection_;
+  Status close_reason_;
 };
 
 // Calls `handler` if `message` is a well-formed one of `Messages`. Returns false if it is not, or

@@ -1,32 +1,23 @@
 // The outgoing connections of a client or a primary to the primaries of other nodes.
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "base/smoothed_duration.h"
 #include "protocol/channel.h"
+#include "protocol/cluster_observer.h"
 #include "protocol/data_loss.h"
 #include "protocol/link_opening_queue.h"
-#include "protocol/route_probe.h"
-#include "protocol/standby_connection.h"
+#include "protocol/route_selector.h"
 
 namespace minitx {
 
-class NodeLinks;
-
-// Any method may call back into NodeLinks.
-class LinkObserver {
+// Any method may call back into NodeLinks. merge_failure_entries must pass the new entries to
+// NodeLinks::follow_failure_entries.
+class LinkObserver : public ClusterObserver {
  public:
-  virtual ~LinkObserver() = default;
-  // Must pass the new entries to NodeLinks::follow_failure_entries.
-  virtual Status merge_failure_entries(const FailureEntries& message) = 0;
-  // Only clients get a membership from a primary. Fails if it is malformed.
-  virtual Status merge_membership(Membership&& /*membership*/) { return {}; }
   virtual void handle_persisted_lsn(NodeId node_id, Lsn lsn) = 0;
   virtual void handle_reply(NodeId node_id, Reply& reply) = 0;
   virtual void handle_blocking(NodeId /*node_id*/, const Blocking& /*message*/) {}
@@ -43,11 +34,18 @@ class LinkObserver {
   virtual void handle_link_down(NodeId node_id, bool was_ready) = 0;
 };
 
+// The state that the links of one client or primary share.
+struct LinkContext : RouteContext {
+  LinkObserver& observer;
+  LinkOpeningQueue opening_queue;
+  Reply reply;  // Reused for its capacity.
+};
+
 // The connection to one node's primary. It opens on demand, and reopens, with backoff and across
 // the node's replicas, for as long as a probe or a watch is unanswered.
 class NodeLink final : private ConnectionHandler {
  public:
-  NodeLink(NodeLinks& links, NodeId node_id);
+  NodeLink(LinkContext& context, NodeId node_id);
 
   bool is_ready() const { return token_ != 0; }
   // Precondition: is_ready().
@@ -90,26 +88,30 @@ class NodeLink final : private ConnectionHandler {
   void open_if_closed() {
     if (!channel_ && !is_queued_) queue_opening();
   }
+  // The LinkOpeningQueue's callback.
+  bool run_queued_opening();
   // Connects, or asks the connected primary for any message; LinkObserver::handle_link_up follows.
   void probe_primary();
   // Returns for how long the oldest probe has been unanswered; zero if none is.
-  Duration get_silence() const;
+  Duration get_silence() const { return responsiveness_.get_silence(context_.scheduler); }
   // Returns whether the silence is far longer than the recent response times, and than `minimum`.
   bool is_unresponsive(Duration minimum) const {
     return get_silence() > get_silence_limit(minimum);
   }
-  Duration get_silence_limit(Duration minimum) const;
+  Duration get_silence_limit(Duration minimum) const {
+    return responsiveness_.get_silence_limit(minimum);
+  }
   void record_response_time(Duration response_time);
 
   // LinkObserver::handle_persisted_lsn follows once `lsn` is persisted or lost.
   void watch_lsn(Lsn lsn);
+  // Leaves the primary that `entry`, the node's latest, has replaced.
+  void follow_failure_entry(const FailureEntry& entry);
 
   // Ok unless the last connection failed and no new one is ready.
   const Status& get_last_error() const { return last_error_; }
 
  private:
-  friend class NodeLinks;
-
   void handle_message(ByteView message) override;
   void handle_close(const Status& reason) override;
   void handle_drain() override;
@@ -118,67 +120,45 @@ class NodeLink final : private ConnectionHandler {
   template <typename Message, typename Handler>
   Status receive_message(ByteView input, Message& message, Handler handler);
   void handle_welcome(const Welcome& welcome);
-  void follow_failure_entry(const FailureEntry& entry);
 
   bool may_open_ahead() const;
   void queue_opening();
-  bool run_queued_opening();
   bool is_needed() const;
   void ensure_connection();
-  void open_connection() { open_connection(choose_address()); }
   void open_connection(std::string address);
-  Hello create_hello() const;
-  void schedule_direct_probe();
-  void probe_direct_route();
-  void probe_next_relay();
+  void switch_route(const std::string& relay_address);
   void start_accepting_queries();
-  std::string choose_address() const;
-  bool needs_relay() const;
-  std::vector<std::string> list_relay_addresses(const FailureEntry& entry) const;
-  void open_standby_connection();
+  void suspect_primary();
   void start_liveness_timer();
   void check_liveness();
   void schedule_reply_probe();
-  StatusCode record_refusal(const Status& reason);
 
-  NodeLinks& links_;
+  LinkContext& context_;
   const NodeId node_id_;
   std::optional<Channel> channel_;
-  std::string address_;
   Token token_ = 0;
-  // Those of the last accepted Welcome.
+  // The ballot and the term of the last accepted Welcome.
   Ballot welcome_ballot_ = 0;
   uint64_t term_id_ = 0;
   bool is_ballot_reused_ = false;
   bool accepts_queries_ = false;
   // From a failure entry of the node until the next opening: an epoch that its primary has.
   FailureEpoch new_primary_epoch_ = 0;
-  uint32_t failure_count_ = 0;
-  bool was_refused_ = false;  // The last connection ended with a Refusal.
-  bool was_relayed_ = false;  // The last Welcome came through a relay.
-  bool is_queued_ = false;    // In the LinkOpeningQueue.
+  bool is_queued_ = false;  // In the LinkOpeningQueue.
   // Until this time, the link opens only on demand.
   TimePoint min_opening_time_ = TimePoint::min();
   Status last_error_;
   // Without a channel, the backoff. With one, the next liveness check.
-  Timer timer_;
-  std::optional<TimePoint> probe_time_;
+  Timer timer_{context_.scheduler};
+  Responsiveness responsiveness_;
   // When the current connection was opened or last probed, or received part of a large message.
   TimePoint request_time_;
-  SmoothedDuration response_time_;
   Lsn watched_lsn_ = 0;
   DataLossClaim proven_lsn_;
-  Timer suspicion_timer_;  // Pending from expect_reply until a message or a failure entry.
-  Timer reply_probe_timer_;
-  // Since the last Welcome, these have answered as servers that this process cannot use.
-  absl::btree_set<std::string> foreign_addresses_;
-  std::unique_ptr<RouteProbe> direct_probe_;
-  Timer direct_probe_timer_;  // Pending while a relayed connection is ready.
-  uint32_t direct_probe_count_ = 0;
-  TimePoint direct_probe_time_;
-  std::vector<std::unique_ptr<RouteProbe>> relay_probes_;
-  Timer relay_probe_timer_;
-  std::unique_ptr<StandbyConnection> standby_;  // Null until it is first needed.
+  // Pending from expect_reply until a message or a failure entry.
+  Timer suspicion_timer_{context_.scheduler};
+  Timer reply_probe_timer_{context_.scheduler};
+  RouteSelector routes_;
 };
 
 class NodeLinks {
@@ -199,30 +179,20 @@ class NodeLinks {
     }
   }
 
-  const std::vector<NodeConfig>& get_nodes() const { return membership_.nodes; }
+  const std::vector<NodeConfig>& get_nodes() const { return context_.membership.nodes; }
   // The leader among these relays a peer's connection if the cluster has no third replica.
   void set_managers(std::vector<std::string> addresses) {
-    manager_addresses_ = std::move(addresses);
+    context_.manager_addresses = std::move(addresses);
   }
   // Its version is 0 until the first set_membership.
-  const Membership& get_membership() const { return membership_; }
+  const Membership& get_membership() const { return context_.membership; }
   void set_membership(Membership membership);
   // Leaves the primaries that `entries`, already in the failure log, have replaced.
   void follow_failure_entries(std::span<const FailureEntry> entries);
 
  private:
-  friend class NodeLink;
-
-  const Hello hello_;
-  Membership membership_;
-  std::vector<std::string> manager_addresses_;
-  const DurabilityTable& durability_;
-  Scheduler& scheduler_;
-  Network& network_;
-  LinkObserver& observer_;
+  LinkContext context_;
   std::vector<std::unique_ptr<NodeLink>> links_;
-  LinkOpeningQueue opening_queue_;
-  Reply reply_;  // Reused for its capacity.
 };
 
 // Calls Network::prepare_route for every replica.
