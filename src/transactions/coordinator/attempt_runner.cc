@@ -4,40 +4,20 @@
 
 #include "base/errors.h"
 #include "coordinator/attempt_timing.h"
+#include "coordinator/loss_checks.h"
+#include "coordinator/prepares.h"
 #include "coordinator/reservation_steps.h"
-#include "protocol/data_loss.h"
 
 namespace minitx {
 namespace {
 
-// Per node. Later attempts are unlikely to have reached a node that has not answered this many.
-constexpr size_t kMaxRepeatedAbortCount = 4096;
 using Stage = Transaction::Stage;
 
-constexpr Duration kSilenceCheckInterval = 5ms;
-constexpr Duration kMaxSilenceCheckInterval = 100ms;
-// The arrival timeout, which doubles up to 2 s, outgrows any shorter transfer.
-constexpr Duration kMinSlowArrivalTime = 500ms;
 // Replies also wait for locks and syncs, which say nothing about the node's liveness.
 constexpr Duration kMaxResponseTimeSample = 25ms;
 
-// Outcomes of this total size are confirmed at once, and not only with a later prepare.
-constexpr uint64_t kEagerConfirmationBytes = 16384;
-// Outcomes of this total size are confirmed after a delay, so that idle clients occupy hardly any
-// of a node's retained bytes.
-constexpr uint64_t kDelayedConfirmationBytes = 1024;
-constexpr Duration kConfirmationDelay = 250ms;
-// What an outcome counts besides its reads and allocations.
-constexpr uint64_t kOutcomeOverheadBytes = 32;
-
 Status make_malformed_reply_error(const Transaction& transaction, StatusCode code) {
   return make_error(code, "a reply does not match the items: transaction_id={}", transaction.id);
-}
-
-// Precondition: `transaction.send_time` is the current time.
-uint32_t get_remaining_microseconds(const Transaction& transaction) {
-  const int64_t count = (transaction.expiry_time - transaction.send_time) / 1us;
-  return count > UINT32_MAX ? 0 : std::max<int64_t>(count, 1);
 }
 
 std::optional<NodeAddress> get_reservation_queue(const Reply& reply) {
@@ -51,42 +31,6 @@ Status make_contention_error(const Transaction& transaction) {
                     queue.node_id, queue.offset);
 }
 
-Status make_divergence_error(const Transaction& transaction) {
-  return make_error(StatusCode::kOutcomeUnknown,
-                    "the minitransaction depends on a node that has served from two diverged sets "
-                    "of data directories, and may stay committed on some nodes: transaction_id={}",
-                    transaction.id);
-}
-
-// No node undoes the dependents of a lost point that is ambiguous.
-bool requires_undo(const DependencyVector& vector, const DurabilityTable& durability) {
-  return std::ranges::any_of(vector, [&](const Point& point) {
-    return durability.get_failure_log().requires_undo(point.node_id, point.lsn);
-  });
-}
-
-// A failure entry precedes the Welcome of its primary, so no prepare reaches an old disk that this
-// client can expose (S14).
-Status check_data_loss(const Transaction& transaction, const DurabilityTable& durability) {
-  for (const auto& [node_id, lsn] : durability.get_data_losses()) {
-    const auto shares = transaction.plan.get_shares();
-    if (std::ranges::find(shares, node_id, &TransactionPlan::Share::node_id) != shares.end()) {
-      if (has_unaccepted_reuse(durability.get_failure_log(), node_id)) {
-        return make_error(StatusCode::kDataLoss,
-                          "data loss: node {} has served from two diverged sets of data "
-                          "directories; tell the operator, and connect again: reused_ballot={}",
-                          node_id, durability.get_failure_log().get_reused_ballot(node_id));
-      }
-      return make_error(StatusCode::kDataLoss,
-                        "data loss: node {} restarted on an old data directory, without durable "
-                        "updates that this client has seen; the operator must return its current "
-                        "disks, or run `minitx salvage`: persisted_lsn={:#x}",
-                        node_id, lsn);
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durability,
@@ -98,7 +42,11 @@ AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durabili
       announcer_(announcer),
       scheduler_(scheduler),
       on_wakeup_(on_wakeup),
-      gate_(durability, links, scheduler, on_wakeup) {}
+      gate_(durability, links, scheduler, on_wakeup),
+      resolver_(links, tracker_, scheduler, [this](Transaction& transaction) {
+        start_resolution(transaction);
+        on_wakeup_();
+      }) {}
 
 void AttemptRunner::enable_ballot_checks(ClusterId cluster_id, Network& network) {
   cluster_id_ = cluster_id;
@@ -136,21 +84,13 @@ void AttemptRunner::start_attempt(Transaction& transaction) {
   if (gate_.admit_transaction(transaction)) send_prepares(transaction);
 }
 
-AttemptRunner::NodeTraffic& AttemptRunner::get_traffic(NodeId node_id) {
-  // A dependency can name a node that the membership lacks.
-  if (node_id >= traffic_.size()) {
-    traffic_.resize(std::max<size_t>(node_id + 1, links_.get_nodes().size()));
-  }
-  return traffic_[node_id];
-}
-
 void AttemptRunner::send_prepares(Transaction& transaction) {
   const std::span<const TransactionPlan::Share> shares = transaction.plan.get_shares();
   transaction.stage = Stage::kVoting;
   // A step without items only waits in a queue.
   if (!transaction.deferred_plan || transaction.plan.get_total_bytes() > 0)
     ++transaction.attempt_count;
-  transaction.sequence = next_sequence_++;
+  transaction.sequence = tracker_.generate_sequence();
   transaction.send_time = scheduler_.get_time();
   transaction.tally.reset({client_id_, transaction.sequence}, shares.size());
   transaction.share_states.assign(shares.size(), {});
@@ -162,34 +102,10 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   durability_.prune_vector(transaction.session_vector);
   attempts_.emplace(transaction.sequence, &transaction);
 
-  prepare_.sequence = transaction.sequence;
-  prepare_.start_time = transaction.start_time;
-  prepare_.is_update = transaction.plan.is_update();
-  // Read locks and contended locks are not worth holding across a sync: the client can wait for it
-  // afterwards.
-  const ReservationStep step = transaction.reservation.step;
-  prepare_.await_persistence =
-      transaction.ack == Acknowledgment::kDurable && !transaction.deferred_plan &&
-      ((prepare_.is_update && step == ReservationStep::kNone) || shares.size() == 1);
-  prepare_.arrival_timeout_us = get_arrival_timeout(transaction) / 1us;
-  prepare_.may_defer = should_defer_prepares(transaction);
-  prepare_.reservation_step = step;
-  const TransactionPlan& own_plan =
-      transaction.deferred_plan ? *transaction.deferred_plan : transaction.plan;
-  prepare_.has_read_only_retry =
-      is_queued_step(step) && !modifies_compared_range(own_plan.get_transaction());
-  prepare_.reserves_only_queue_range =
-      is_queued_step(step) && !prepare_.has_read_only_retry &&
-      transaction.reservation.validated_address == transaction.reservation.queue;
-  prepare_.has_read_only_retry |= prepare_.reserves_only_queue_range;
-  prepare_.reservation_queue = transaction.reservation.queue;
-  prepare_.timeout_us = get_remaining_microseconds(transaction);
-  prepare_.participants = transaction.participants;
-  prepare_.vector = transaction.session_vector;
+  fill_shared_fields(transaction, prepare_);
   if (ballot_check_network_ != nullptr) start_ballot_check(transaction);
   for (const TransactionPlan::Share& share : shares) {
-    get_traffic(share.node_id).voting_sequences.append_sequence(transaction.sequence);
-    fill_confirmation(share.node_id, prepare_.confirmation);
+    tracker_.add_prepare(share.node_id, prepare_);
     transaction.plan.fill_prepare(share, prepare_);
     NodeLink& link = links_.get_link(share.node_id);
     link.send(prepare_);
@@ -208,7 +124,7 @@ void AttemptRunner::start_ballot_check(const Transaction& transaction) {
   const NodeConfig& node = links_.get_nodes()[node_id];
   const FailureEntry& entry = *durability_.get_failure_log().find_latest_entry(node_id);
   if (node.replicas.size() == 1 || entry.ballot != get_lsn_ballot(token)) return;
-  std::unique_ptr<BallotChecker>& checker = get_traffic(node_id).ballot_checker;
+  std::unique_ptr<BallotChecker>& checker = ballot_checkers_[node_id];
   if (!checker) {
     checker =
         std::make_unique<BallotChecker>(cluster_id_, node_id, scheduler_, *ballot_check_network_,
@@ -233,56 +149,10 @@ void AttemptRunner::handle_unconfirmed_read(uint64_t sequence) {
   on_wakeup_();
 }
 
-// An attempt in resolution can stay open for as long as a node is down, so it is listed by itself
-// and does not hold back `end_sequence`.
-void AttemptRunner::fill_confirmation(NodeId node_id, Confirmation& confirmation) {
-  const NodeTraffic& traffic = get_traffic(node_id);
-  confirmation.end_sequence =
-      traffic.voting_sequences.is_empty() ? next_sequence_ : traffic.voting_sequences.get_lowest();
-  confirmation.open_sequences.assign(traffic.resolving_sequences.begin(),
-                                     traffic.resolving_sequences.end());
-}
-
-// The threshold grows with the list of open attempts, which keeps the cost per outcome constant.
-void AttemptRunner::confirm_if_due(NodeId node_id) {
-  const NodeTraffic& traffic = get_traffic(node_id);
-  const size_t open_count =
-      traffic.voting_sequences.get_size() + traffic.resolving_sequences.size();
-  if (traffic.unconfirmed_bytes >= kEagerConfirmationBytes + open_count * sizeof(uint64_t)) {
-    return send_confirmation(node_id);
-  }
-  if (traffic.unconfirmed_bytes < kDelayedConfirmationBytes || confirmation_timer_.is_pending())
-    return;
-  confirmation_timer_.start_after(kConfirmationDelay, [this] {
-    for (NodeId other_node_id = 0; other_node_id < traffic_.size(); ++other_node_id) {
-      if (traffic_[other_node_id].unconfirmed_bytes >= kDelayedConfirmationBytes) {
-        send_confirmation(other_node_id);
-      }
-    }
-  });
-}
-
-// Unlike fill_confirmation, this lists the voting attempts too, since one can wait for a lock until
-// its timeout.
-void AttemptRunner::send_confirmation(NodeId node_id) {
-  NodeTraffic& traffic = get_traffic(node_id);
-  NodeLink& link = links_.get_link(node_id);
-  if (!link.is_ready()) return;
-  Confirmation confirmation{
-      traffic.unconfirmed_end_sequence,
-      traffic.voting_sequences.list_sequences(traffic.unconfirmed_end_sequence)};
-  std::vector<uint64_t>& open_sequences = confirmation.open_sequences;
-  open_sequences.insert(open_sequences.end(), traffic.resolving_sequences.begin(),
-                        traffic.resolving_sequences.end());
-  std::ranges::sort(open_sequences);
-  link.send(confirmation);
-  traffic.unconfirmed_bytes = 0;
-}
-
 void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
-  BallotChecker* checker =
-      ballot_check_network_ == nullptr ? nullptr : get_traffic(node_id).ballot_checker.get();
-  if (checker == nullptr || !checker->hold_reply(reply)) apply_reply(node_id, reply);
+  const auto checker = ballot_checkers_.find(node_id);
+  if (checker != ballot_checkers_.end() && checker->second->hold_reply(reply)) return;
+  apply_reply(node_id, reply);
 }
 
 void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
@@ -291,10 +161,7 @@ void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
   Transaction& transaction = *found->second;
   const std::optional<size_t> index = find_participant(transaction.participants, node_id);
   if (!index) return;
-  if (NodeTraffic& traffic = get_traffic(node_id);
-      transaction.sequence >= traffic.abort_end_sequence) {
-    traffic.aborted_sequences.clear();
-  }
+  tracker_.record_reply(node_id, transaction.sequence);
   if (transaction.stage == Stage::kVoting) {
     links_.get_link(node_id).record_response_time(
         std::min(scheduler_.get_time() - transaction.send_time, kMaxResponseTimeSample));
@@ -325,7 +192,7 @@ void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
       return;
     case Verdict::kReceived:
       transaction.share_states[*index].is_deferred = true;
-      return run_deferred_prepares(transaction, *index);
+      return run_deferred_prepares(transaction, *index, links_, scheduler_.get_time());
     case Verdict::kUnknown:
       transaction.share_states[*index].has_expired = true;
       return conclude_if_decided(transaction);
@@ -342,31 +209,9 @@ void AttemptRunner::handle_vote(Transaction& transaction, size_t participant_ind
       return links_.get_link(node_id).get_proven_watermark();
     });
   }
-  if (transaction.abort_count > 0) run_deferred_prepares(transaction, participant_index);
+  if (transaction.abort_count > 0)
+    run_deferred_prepares(transaction, participant_index, links_, scheduler_.get_time());
   conclude_if_decided(transaction);
-}
-
-// In Stage::kVoting, the link of each participant without a vote is ready.
-void AttemptRunner::run_deferred_prepares(Transaction& transaction, size_t sender_index) {
-  if (transaction.stage != Stage::kVoting) return;
-  for (size_t index = 0; index < transaction.participants.size(); ++index) {
-    if (!transaction.share_states[index].is_deferred && !transaction.tally.has_vote(index)) return;
-  }
-  // The slowest participant votes first, since its RunPrepare may queue behind other prepares.
-  // On fast links, that would only make contending updates lock in different orders.
-  const bool runs_only_sender =
-      transaction.share_states[sender_index].is_deferred &&
-      scheduler_.get_time() - transaction.send_time >= kMinSlowArrivalTime;
-  for (size_t index = 0; index < transaction.participants.size(); ++index) {
-    if (runs_only_sender && index != sender_index) continue;
-    if (!std::exchange(transaction.share_states[index].is_deferred, false) ||
-        transaction.tally.has_vote(index)) {
-      continue;
-    }
-    NodeLink& link = links_.get_link(transaction.participants[index].node_id);
-    link.send(RunPrepare{transaction.sequence});
-    link.expect_reply();
-  }
 }
 
 void AttemptRunner::conclude_if_decided(Transaction& transaction) {
@@ -391,7 +236,7 @@ void AttemptRunner::conclude_if_decided(Transaction& transaction) {
                    "client_expiry: transaction_id={}",
                    transaction.id));
   }
-  if (!transaction.plan.is_update() && has_failed_participant(transaction)) {
+  if (!transaction.plan.is_update() && has_failed_participant(transaction, durability_)) {
     abort_attempt(transaction);
     return retry_transaction(transaction, {StatusCode::kAborted, "a participant failed"});
   }
@@ -407,19 +252,6 @@ void AttemptRunner::conclude_if_decided(Transaction& transaction) {
                             make_malformed_reply_error(transaction, StatusCode::kOutcomeUnknown));
   }
   finish_transaction(transaction);
-}
-
-// A new primary does not have the read locks of the old one (S6).
-bool AttemptRunner::has_failed_participant(const Transaction& transaction) const {
-  if (transaction.participants.size() == 1 || !is_rule_enabled(SafetyRule::kReadFailoverCheck)) {
-    return false;
-  }
-  return std::any_of(transaction.participants.begin(), transaction.participants.end(),
-                     [this](const ParticipantToken& participant) {
-                       const FailureEntry* entry =
-                           durability_.get_failure_log().find_latest_entry(participant.node_id);
-                       return entry->ballot > get_lsn_ballot(participant.token);
-                     });
 }
 
 void AttemptRunner::handle_failure(Transaction& transaction, size_t participant_index,
@@ -512,41 +344,12 @@ void AttemptRunner::close_attempt(Transaction& transaction, Decision* decision,
   attempts_.erase(transaction.sequence);
   gate_.get_window().release_attempt(transaction);
   transaction.stage_timer.cancel();
-  const bool is_resolving = std::exchange(transaction.stage, Stage::kIdle) == Stage::kResolving;
-  // With one participant, only a prepare that is still queued needs to hear of an abort.
-  const bool is_announced =
-      decision != nullptr && (transaction.participants.size() > 1 || !decision->is_commit);
-  uint64_t outcome_bytes = kOutcomeOverheadBytes;
-  for (const VoteSummary& vote : transaction.tally.get_decision().votes) {
-    outcome_bytes += vote.allocations.size() * sizeof(uint64_t);
-  }
-  for (size_t index = 0; index < transaction.participants.size(); ++index) {
-    const TransactionPlan::Share& share = transaction.plan.get_shares()[index];
-    NodeTraffic& traffic = get_traffic(share.node_id);
-    if (is_resolving) {
-      traffic.resolving_sequences.erase(transaction.sequence);
-    } else {
-      traffic.voting_sequences.erase_sequence(transaction.sequence);
-    }
-    NodeLink& link = links_.get_link(share.node_id);
-    if (index == skipped_index) continue;
-    if (is_announced && link.is_ready()) link.send_with_watermarks(*decision);
-    if (!transaction.plan.is_update()) continue;
-    if (is_resolving && is_announced && !decision->is_commit &&
-        transaction.participants.size() > 1 &&
-        traffic.aborted_sequences.size() < kMaxRepeatedAbortCount) {
-      traffic.aborted_sequences.push_back(transaction.sequence);
-      traffic.abort_end_sequence = next_sequence_;
-    }
-    traffic.unconfirmed_bytes += outcome_bytes + share.read_bytes;
-    traffic.unconfirmed_end_sequence =
-        std::max(traffic.unconfirmed_end_sequence, transaction.sequence + 1);
-    confirm_if_due(share.node_id);
-  }
+  tracker_.close_attempt(transaction, decision, skipped_index);
+  transaction.stage = Stage::kIdle;
 }
 
 void AttemptRunner::abort_attempt(Transaction& transaction, size_t skipped_index) {
-  Decision decision{.attempt_id = {client_id_, transaction.sequence}};
+  Decision decision{.attempt_id = transaction.get_attempt_id()};
   close_attempt(transaction, &decision, skipped_index);
 }
 
@@ -570,7 +373,7 @@ void AttemptRunner::finish_transaction(Transaction& transaction) {
 void AttemptRunner::expire_transaction(Transaction& transaction) {
   transaction.is_expiring = true;
   if (transaction.stage == Stage::kVoting) {
-    probe_missing_participants(transaction);
+    resolver_.probe_missing_participants(transaction);
     size_t missing_index = transaction.participants.size() - 1;
     while (missing_index > 0 && transaction.tally.has_vote(missing_index)) --missing_index;
     transaction.last_error = make_error(StatusCode::kTimeout, "no reply from node_id={}",
@@ -589,94 +392,33 @@ void AttemptRunner::start_resolution(Transaction& transaction) {
     abort_attempt(transaction);
     return start_attempt(transaction);
   }
-  transaction.stage = Stage::kResolving;
   gate_.get_window().release_attempt(transaction);
-  transaction.stage_timer.cancel();
-  transaction.tally.reset({client_id_, transaction.sequence}, transaction.participants.size());
-  for (size_t index = 0; index < transaction.participants.size(); ++index) {
-    NodeTraffic& traffic = get_traffic(transaction.participants[index].node_id);
-    traffic.voting_sequences.erase_sequence(transaction.sequence);
-    traffic.resolving_sequences.insert(transaction.sequence);
-    send_revocation(transaction, index);
-  }
-}
-
-void AttemptRunner::send_revocation(const Transaction& transaction, size_t participant_index) {
-  const ParticipantToken& participant = transaction.participants[participant_index];
-  NodeLink& link = links_.get_link(participant.node_id);
-  if (link.accepts_queries()) {
-    link.send(Query{{client_id_, transaction.sequence}, participant.token, QueryMode::kRevoke, {}});
-  }
-  link.probe_primary();
+  resolver_.revoke_attempt(transaction);
 }
 
 void AttemptRunner::handle_blocking(uint64_t sequence) {
   const auto found = attempts_.find(sequence);
-  if (found == attempts_.end()) return;
-  Transaction& transaction = *found->second;
-  if (transaction.stage != Stage::kVoting || transaction.stage_timer.is_pending()) return;
-  for (size_t index = 0; index < transaction.participants.size(); ++index) {
-    if (transaction.ack == Acknowledgment::kDurable && !transaction.tally.has_vote(index)) {
-      links_.get_link(transaction.participants[index].node_id).send(ExpediteVote{sequence});
-    }
-  }
-  schedule_silence_check(transaction, kSilenceCheckInterval);
-}
-
-void AttemptRunner::schedule_silence_check(Transaction& transaction, Duration delay) {
-  transaction.stage_timer.start_after(delay, [this, &transaction] {
-    check_silent_participants(transaction);
-    on_wakeup_();
-  });
-}
-
-void AttemptRunner::check_silent_participants(Transaction& transaction) {
-  for (size_t index = 0; index < transaction.participants.size(); ++index) {
-    if (!transaction.tally.has_vote(index) &&
-        links_.get_link(transaction.participants[index].node_id)
-            .is_unresponsive(kMinParticipantSilence)) {
-      return start_resolution(transaction);
-    }
-  }
-  probe_missing_participants(transaction);
-  const Duration age = scheduler_.get_time() - transaction.send_time;
-  schedule_silence_check(transaction,
-                         std::clamp(age / 4, kSilenceCheckInterval, kMaxSilenceCheckInterval));
-}
-
-void AttemptRunner::probe_missing_participants(const Transaction& transaction) {
-  for (size_t index = 0; index < transaction.participants.size(); ++index) {
-    if (!transaction.tally.has_vote(index)) {
-      links_.get_link(transaction.participants[index].node_id).probe_primary();
-    }
-  }
+  if (found != attempts_.end()) resolver_.handle_blocking(*found->second);
 }
 
 void AttemptRunner::handle_new_connection(NodeId node_id) {
-  for (const uint64_t sequence : get_traffic(node_id).resolving_sequences) {
+  for (const uint64_t sequence : tracker_.get_resolving_sequences(node_id)) {
     const Transaction& transaction = *attempts_.at(sequence);
-    send_revocation(transaction, *find_participant(transaction.participants, node_id));
+    resolver_.send_revocation(transaction, *find_participant(transaction.participants, node_id));
   }
 }
 
 void AttemptRunner::handle_link_up(NodeId node_id) {
-  // A vote that stays open can commit in a salvage that lacks the revocation.
-  NodeTraffic& traffic = get_traffic(node_id);
-  for (const uint64_t sequence : traffic.aborted_sequences) {
-    links_.get_link(node_id).send(Decision{.attempt_id = {client_id_, sequence}});
-  }
-  traffic.abort_end_sequence = next_sequence_;
-  confirm_if_due(node_id);
+  tracker_.handle_link_up(node_id);
   for (const auto& [id, transaction] : gate_.take_link_waiters(node_id)) {
     start_attempt(*transaction);
   }
 }
 
 void AttemptRunner::handle_link_down(NodeId node_id, bool was_ready) {
-  NodeTraffic& traffic = get_traffic(node_id);
   NodeLink& link = links_.get_link(node_id);
   if (was_ready) {
-    for (const uint64_t sequence : traffic.voting_sequences.list_sequences()) {
+    for (const uint64_t sequence : tracker_.get_voting_sequences(node_id).list_sequences()) {
       Transaction& transaction = *attempts_.at(sequence);
       // A vote that has arrived stays valid; its participant resolves the attempt itself.
       if (transaction.tally.has_vote(*find_participant(transaction.participants, node_id)))
@@ -685,7 +427,7 @@ void AttemptRunner::handle_link_down(NodeId node_id, bool was_ready) {
       start_resolution(transaction);
     }
   }
-  if (!traffic.resolving_sequences.empty()) link.probe_primary();
+  if (!tracker_.get_resolving_sequences(node_id).empty()) link.probe_primary();
   if (!is_permanent_failure(link.get_last_error())) return;
   const bool is_loss = link.get_last_error().code() == StatusCode::kDataLoss;
   const StatusCode code = is_loss ? StatusCode::kDataLoss : StatusCode::kAborted;

@@ -53,6 +53,8 @@ struct Transaction {
 
   explicit Transaction(Scheduler& scheduler) : deadline_timer(scheduler), stage_timer(scheduler) {}
 
+  AttemptId get_attempt_id() const { return tally.get_decision().attempt_id; }
+
   TransactionId id = 0;
   SessionId session_id = 0;
   Acknowledgment ack = Acknowledgment::kDurable;
