@@ -70,7 +70,7 @@ def mount_in_pid_namespace(cluster, mount_point, *options):
 # Each value has the function that starts the left mount, and the options of both mounts.
 MOUNT_MODES = {
     "default": (mount_file_system, []),
-    "page-cache": (mount_file_system, ["--page-cache"]),
+    "shared-mappings": (mount_file_system, ["--shared-mappings"]),
     "cache-timeout": (mount_file_system, ["--cache-timeout", "1000s"]),
     "pid-namespace": (mount_in_pid_namespace, []),
 }
@@ -231,10 +231,13 @@ def retry_after_timeout(function, *arguments):
     return results[0]
 
 
-def repeat_after_estale(function, *arguments):
-    """An update that gives ESTALE has changed nothing, and has corrected the kernel's size."""
+def repeat_after_eintr(function, *arguments):
+    """A write that gives EINTR has changed nothing, and has corrected the kernel's size.
+
+    The functions of the `os` module repeat such a call by themselves.
+    """
     error_number = get_error_number(function, *arguments)
-    assert error_number in [0, errno.ESTALE]
+    assert error_number in [0, errno.EINTR]
     if error_number:
         function(*arguments)
 

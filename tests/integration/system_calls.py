@@ -107,6 +107,12 @@ def write_with_pwritev(descriptor, data, offset, flags=0):
     return os.pwritev(descriptor, [data], offset, flags)
 
 
+def write_without_retry(descriptor, data, offset):
+    """Unlike os.pwrite, this raises InterruptedError after EINTR."""
+    result = LIBC.pwrite(descriptor, data, ctypes.c_long(len(data)), ctypes.c_long(offset))
+    return check_result(-ctypes.get_errno() if result < 0 else result)
+
+
 def write_with_aio(descriptor, data, offset, flags=0):
     return len(transfer_bytes(run_aio_request, descriptor, True, data, offset, flags))
 

@@ -17,14 +17,14 @@ from pathlib import Path
 
 import pytest
 from known_bugs import expect_known_bug
-from local_cluster import wait_until
+from local_cluster import run_program, wait_until
 from mounts import (
     mount_file_system,
     mount_in_pid_namespace,
     mount_twice,
     open_descriptor,
     pause_process,
-    repeat_after_estale,
+    repeat_after_eintr,
     repeat_in_background,
     requires_fuse,
     start_script,
@@ -39,6 +39,7 @@ from system_calls import (
     write_with_io_uring,
     write_with_pwritev,
     write_without_append,
+    write_without_retry,
 )
 
 pytestmark = requires_fuse
@@ -89,7 +90,7 @@ def observe_sizes_during_appends(path, other_path, buffer_count, buffer_bytes, u
     return sizes | {other_path.stat().st_size}
 
 
-@with_mount_modes("default", "page-cache", "pid-namespace")
+@with_mount_modes("default", "pid-namespace")
 def test_appends_of_two_mounts_neither_overwrite_nor_interleave(mount_points):
     # Most records cross a page boundary.
     record_bytes, record_count = 3001, 60
@@ -120,17 +121,17 @@ def test_o_append_from_fcntl_overwrites_nothing(mount_points):
     assert left.read_bytes() == b"ababab"
 
 
-@with_mount_modes("default", "page-cache", "pid-namespace", "cache-timeout")
+@with_mount_modes("default", "pid-namespace", "cache-timeout")
 def test_rwf_append_overwrites_nothing(descriptors):
     left, right = descriptors
     with repeat_in_background(lambda _: os.fstat(left)):
         for _ in range(100):
-            repeat_after_estale(os.pwritev, left, [b"L"], 0, os.RWF_APPEND)
-            repeat_after_estale(os.pwritev, right, [b"R"], 0, os.RWF_APPEND)
+            os.pwritev(left, [b"L"], 0, os.RWF_APPEND)
+            os.pwritev(right, [b"R"], 0, os.RWF_APPEND)
     assert os.pread(left, 1000, 0) == b"LR" * 100
     # A plain write at the size that the kernel last saw is no append.
-    repeat_after_estale(os.pwritev, left, [b"LL"], 0, os.RWF_APPEND)
-    repeat_after_estale(os.pwrite, right, b"r", 200)
+    os.pwritev(left, [b"LL"], 0, os.RWF_APPEND)
+    os.pwrite(right, b"r", 200)
     assert os.pread(left, 1000, 200) == b"rL"
 
 
@@ -144,7 +145,7 @@ def test_racing_rwf_appends_through_mounts_and_hard_links_lose_no_record(file_pa
             for index in range(150):
                 record = b"%d-%d\n" % (writer_index, index)
                 error_number = get_error_number(write, descriptor, record, 0, os.RWF_APPEND)
-                assert error_number in [0, errno.ESTALE]
+                assert error_number in [0, errno.EINTR]
                 if error_number == 0:
                     yield record
 
@@ -161,7 +162,7 @@ def test_rwf_append_overwrites_no_written_zeros(descriptors, size, zero_count):
     left, right = descriptors
     os.write(left, b"x" * size)
     os.pwrite(right, bytes(zero_count), size)
-    repeat_after_estale(os.pwritev, left, [b"e"], 0, os.RWF_APPEND)
+    os.pwritev(left, [b"e"], 0, os.RWF_APPEND)
     assert os.pread(right, 1 << 20, size) == bytes(zero_count) + b"e"
 
 
@@ -170,15 +171,15 @@ def test_rwf_append_follows_a_truncation_by_another_mount(descriptors):
     left, right = descriptors
     os.write(left, b"header")
     os.ftruncate(right, 2)
-    repeat_after_estale(os.pwritev, left, [b"x"], 0, os.RWF_APPEND)
+    os.pwritev(left, [b"x"], 0, os.RWF_APPEND)
     assert os.pread(right, 100, 0) == b"hex"
 
 
 def test_rwf_append_follows_an_extension_by_another_mount(descriptors):
     left, right = descriptors
     os.ftruncate(right, 2)
-    repeat_after_estale(os.pwritev, left, [b"x"], 0, os.RWF_APPEND)
-    with expect_known_bug("KB2"):
+    os.pwritev(left, [b"x"], 0, os.RWF_APPEND)
+    with expect_known_bug("KB2", is_race=True):
         assert os.pread(right, 100, 0) == b"\0\0x"
 
 
@@ -195,7 +196,7 @@ def test_rwf_noappend_writes_at_the_size_before_an_append_of_another_mount(file_
     with open_descriptor(file_paths[0], os.O_WRONLY | os.O_APPEND) as descriptor:
         file_paths[1].write_bytes(b"0123")
         write_without_append(descriptor, b"XX", 0)
-    with expect_known_bug("KB2"):
+    with expect_known_bug("KB2", is_race=True):
         assert file_paths[1].read_bytes() == b"XX23"
 
 
@@ -213,7 +214,8 @@ def test_writers_of_disjoint_ranges_get_no_error(
         if order == "random":
             random.Random(first_index).shuffle(indexes)
         for index in indexes:
-            assert os.pwrite(descriptor, records[index], index * record_bytes) == record_bytes
+            offset = index * record_bytes
+            assert write_without_retry(descriptor, records[index], offset) == record_bytes
 
     with mount_file_system(single_node, paths[2].parent), contextlib.ExitStack() as stack:
         writers = [stack.enter_context(open_descriptor(path, os.O_WRONLY)) for path in paths]
@@ -230,7 +232,7 @@ def test_writers_of_disjoint_ranges_get_no_error(
 def test_a_late_writer_fills_the_gaps_that_another_mount_has_left(descriptors, record_bytes):
     for first_index, data in [(1, b"R"), (0, b"L")]:
         for index in range(first_index, 100, 2):
-            os.pwrite(descriptors[first_index], data * record_bytes, index * record_bytes)
+            write_without_retry(descriptors[first_index], data * record_bytes, index * record_bytes)
     assert os.pread(descriptors[1], 1 << 20, 0) == (b"L" * record_bytes + b"R" * record_bytes) * 50
 
 
@@ -243,7 +245,7 @@ def test_a_mount_overwrites_the_bytes_that_it_has_seen(descriptors, refresh):
             fcntl.lockf(left, fcntl.LOCK_EX, 1, offset)
         else:
             assert os.fstat(left) if refresh == "fstat" else os.pread(left, 1, offset)
-        os.pwrite(left, b"L", offset)
+        write_without_retry(left, b"L", offset)
     assert os.pread(right, 100, 0) == b"L" * 10
 
 
@@ -326,7 +328,7 @@ def test_a_write_that_races_an_append_follows_its_flags(
     single_node, tmp_path, flags, expected, write, mount
 ):
     def write_record(descriptor):
-        repeat_after_estale(write, descriptor, b"second", 0, flags)
+        repeat_after_eintr(write, descriptor, b"second", 0, flags)
 
     with open(tmp_path / "local", "wb") as file:
         write_record(file.fileno())  # This skips the test if the kernel lacks the call.
@@ -358,7 +360,7 @@ def test_the_offset_after_an_append_follows_the_size_of_another_mount(file_paths
             file.write(b"x")
             offsets.append(file.tell())
             assert right.read_bytes() == b"-" * size + b"x"
-    with contextlib.nullcontext() if has_fstat else expect_known_bug("KB15"):
+    with contextlib.nullcontext() if has_fstat else expect_known_bug("KB15", is_race=True):
         assert offsets == [7, 3, 5001]
 
 
@@ -401,11 +403,8 @@ def test_appends_lose_no_byte_while_other_calls_update_the_kernel_size(
     def append_bytes(value):
         with open_descriptor(paths[value], os.O_RDWR | open_flags) as descriptor:
             for _ in range(300):
-                try:
-                    buffers = [bytes([value])] * buffer_count
-                    byte_counts[value] += os.pwritev(descriptor, buffers, 0, write_flags)
-                except OSError as error:
-                    assert write_flags and error.errno == errno.ESTALE
+                buffers = [bytes([value])] * buffer_count
+                byte_counts[value] += os.pwritev(descriptor, buffers, 0, write_flags)
 
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(4) as executor:
         for path, call in itertools.product(file_paths * 2, [
@@ -431,9 +430,20 @@ def test_a_refused_asynchronous_append_truncates_no_record(file_paths, write, fl
     ):
         for _ in range(150):
             error_number = get_error_number(write, local, b"L", 0, os.RWF_APPEND)
-            assert error_number in [0, errno.ESTALE]
+            assert error_number in [0, errno.EINTR]
             byte_counts.update(b"" if error_number else b"L")
     assert collections.Counter(file_paths[1].read_bytes()) == byte_counts
+
+
+@with_mount_modes("default", "pid-namespace")
+def test_two_mounts_rewrite_one_file_without_an_error(file_paths):
+    def rewrite_file(path):
+        script = 'for index in $(seq 100); do echo data | dd of="$0" status=none; done'
+        run_program("sh", "-ec", script, path)
+
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(rewrite_file, file_paths))
+    assert file_paths[0].read_bytes() == b"data\n"
 
 
 def test_a_new_descriptor_overwrites_the_bytes_of_another_mount(file_paths):
@@ -441,7 +451,7 @@ def test_a_new_descriptor_overwrites_the_bytes_of_another_mount(file_paths):
     for size in range(1, 10):
         right.write_bytes(b"R" * size)
         with open_descriptor(left, os.O_WRONLY) as descriptor:
-            os.pwrite(descriptor, b"L", size - 1)
+            write_without_retry(descriptor, b"L", size - 1)
         assert right.read_bytes() == b"R" * (size - 1) + b"L"
 
 

@@ -9,16 +9,13 @@ import pytest
 from known_bugs import expect_known_bug
 from mounts import (
     open_descriptor,
-    repeat_after_estale,
     repeat_in_background,
     requires_fuse,
     start_script,
-    with_mount_modes,
 )
 from system_calls import READ_FUNCTIONS, read_with_splice, write_with_splice
 
 pytestmark = requires_fuse
-with_each_cache_mode = with_mount_modes("default", "page-cache")
 
 
 def overwrite_and_keep_time(path, data):
@@ -28,7 +25,6 @@ def overwrite_and_keep_time(path, data):
     os.utime(path, ns=(0, 0))
 
 
-@with_each_cache_mode
 def test_reads_do_not_depend_on_the_modification_time(mount_points):
     left, right = mount_points
     (left / "file").touch()
@@ -46,7 +42,6 @@ def test_reads_do_not_depend_on_the_modification_time(mount_points):
         assert os.pread(reader, 10000, 0) == data[:1] + bytes(len(data) - 1)
 
 
-@with_each_cache_mode
 def test_sendfile_after_fstat_reads_the_current_bytes(mount_points, tmp_path):
     left, right = mount_points
     (left / "file").touch()
@@ -57,7 +52,6 @@ def test_sendfile_after_fstat_reads_the_current_bytes(mount_points, tmp_path):
     assert (tmp_path / "copy").read_bytes() == b"oldnewlonger"
 
 
-@with_each_cache_mode
 @pytest.mark.parametrize("read", READ_FUNCTIONS)
 @pytest.mark.parametrize("writer_path", ["right/file", "left/link"])
 def test_every_kind_of_read_sees_each_update(file_paths, tmp_path, read, writer_path):
@@ -76,30 +70,22 @@ def test_every_kind_of_read_sees_each_update(file_paths, tmp_path, read, writer_
             assert read(reader, 10000, 0) == data
 
 
-@with_each_cache_mode
 @pytest.mark.parametrize("read", [os.pread, read_with_splice])
 @pytest.mark.parametrize("mode", [0o644, 0o444], ids=oct)
 def test_a_read_that_races_an_append_returns_no_zeros(file_paths, read, mode):
     left, right = file_paths
-    empty_read_offsets = []
 
     def read_tails(_):
         with open_descriptor(left) as reader:
             for _ in range(200):
-                offset = max(os.fstat(reader).st_size - 100, 0)
-                data = read(reader, 8192, offset)
-                if not data and read is read_with_splice:
-                    empty_read_offsets.append(offset)
-                else:
-                    assert set(data) == {ord("x")}
+                offset = os.fstat(reader).st_size - 1
+                assert set(read(reader, 8192, offset)) == {ord("x")}
 
     with open(right, "ab", buffering=0) as appender:
         appender.write(b"x")
         right.chmod(mode)
         with repeat_in_background(lambda _: appender.write(b"xxx")), ThreadPoolExecutor() as pool:
             list(pool.map(read_tails, range(4)))
-    with expect_known_bug("EOF1", is_race=True):
-        assert not empty_read_offsets
 
 
 @pytest.mark.parametrize("mode", [0o644, 0o444], ids=oct)
@@ -118,7 +104,6 @@ def test_a_read_that_races_a_write_returns_one_version(file_paths, mode):
                 assert data.count(data[0]) == size
 
 
-@with_each_cache_mode
 def test_an_open_descriptor_follows_the_size_of_another_mount(mount_points):
     left, right = (mount_point / "file" for mount_point in mount_points)
     left.write_bytes(b"a" * 10000)
@@ -133,7 +118,7 @@ def test_an_open_descriptor_follows_the_size_of_another_mount(mount_points):
         os.pwrite(descriptor, b"c", 50)
         assert right.read_bytes() == os.pread(descriptor, 200, 0) == b"b" * 50 + b"c" + b"b" * 49
         right.write_bytes(b"d" * 200)
-        repeat_after_estale(os.ftruncate, descriptor, 100)
+        os.ftruncate(descriptor, 100)
         assert right.read_bytes() == b"d" * 100
 
 
@@ -175,8 +160,9 @@ def test_a_read_at_the_kernel_size_sees_an_append_at_once(file_paths, read):
         assert results == [b"x"] * 20
 
 
-def test_a_starved_cached_read_that_races_an_append_returns_no_zeros(file_paths):
-    """The mount gives a reader 20 ms to get from the last page to the size."""
+@pytest.mark.parametrize("call", ["pread", "splice"])
+def test_a_starved_read_that_races_an_append_returns_no_zeros(file_paths, call):
+    """The mount gives a splice 20 ms to get from the last page to the size."""
     script = """
         import os, sys
         os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
@@ -186,19 +172,27 @@ def test_a_starved_cached_read_that_races_an_append_returns_no_zeros(file_paths)
         descriptor = os.open(sys.argv[1], os.O_RDONLY)
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
         os.nice(10)
-        while 0 not in os.pread(descriptor, 4096, 0):
+        read_end, write_end = os.pipe()
+        read_bytes = {
+            "pread": lambda: os.pread(descriptor, 4096, 0),
+            "splice": lambda: os.read(read_end, os.splice(descriptor, write_end, 4096, 0)),
+        }[sys.argv[2]]
+        while 0 not in read_bytes():
             pass
         print("zeros")
     """
     left, right = file_paths
     with open(right, "ab", buffering=0) as appender, contextlib.ExitStack() as stack:
+        appender.write(b"x")
         right.chmod(0o444)
-        processes = [stack.enter_context(start_script(script, path)) for path in ["", left] * 4]
+        processes = [
+            stack.enter_context(start_script(script, path, call)) for path in ["", left] * 4
+        ]
         assert {process.stdout.readline() for process in processes} == {"started\n"}
         for _ in range(100):
             appender.write(b"x")
             outputs = select.select([process.stdout for process in processes], [], [], 0.05)[0]
         results = {output.readline() for output in outputs}
     assert results <= {"zeros\n"}
-    with expect_known_bug("PAD1", is_race=True):
+    with expect_known_bug("PAD1", is_race=True) if call == "splice" else contextlib.nullcontext():
         assert not results

@@ -121,7 +121,7 @@ def test_no_update_returns_before_it_is_durable(single_node, undo_updates, tmp_p
     """
     root = tmp_path / "mount"
     mount = mount_in_pid_namespace if mode == "pid-namespace" else mount_file_system
-    options = ["--page-cache", "--cache-timeout", "1000s"] if mode == "cached" else []
+    options = ["--cache-timeout", "1000s"] if mode == "cached" else []
     with mount(single_node, root, *options):
         directory_names = ["source", "destination", "created", "unlinked", "linked", "made"]
         file_names = ["written", "spliced", "truncated", "chmodded", "target"]
@@ -206,15 +206,14 @@ def test_fsync_waits_for_the_early_update_of_another_client(single_node, undo_up
         session.acknowledge_rollback(session.get_rollback_notice().failure_epoch)
 
 
-@pytest.mark.parametrize("options", [[], ["--page-cache"]], ids=["default", "page-cache"])
 @pytest.mark.parametrize("length", [3, 4096])
 def test_cached_pages_drop_a_write_that_timed_out_and_was_undone(
-    single_node, undo_updates, tmp_path, options, length
+    single_node, undo_updates, tmp_path, length
 ):
     root, old_data = tmp_path / "mount", b"-" * 8192
     with mount_file_system(single_node, root):
         (root / "file").write_bytes(old_data)
-    with mount_file_system(single_node, root, "--timeout", "3s", *options):
+    with mount_file_system(single_node, root, "--timeout", "3s"):
         with open(root / "file", "r+b") as file, map_privately(file) as memory:
             assert memory[:] == old_data
             with undo_updates():
@@ -225,7 +224,7 @@ def test_cached_pages_drop_a_write_that_timed_out_and_was_undone(
             assert memory[:] == old_data
 
 
-@pytest.mark.parametrize("options", [[], ["--page-cache", "--cache-timeout", "1000s"]], ids=str)
+@pytest.mark.parametrize("options", [[], ["--cache-timeout", "1000s"]], ids=str)
 def test_kernel_caches_keep_no_undone_size_or_name(single_node, undo_updates, tmp_path, options):
     root = tmp_path / "mount"
     with mount_file_system(single_node, root):

@@ -93,7 +93,7 @@ def test_no_caller_hangs_after_the_death_of_its_mount(
     with contextlib.ExitStack() as stack:
         stack.enter_context(mount_file_system(single_node, right.parent))
         right.write_bytes(b"x" * (1 << 19))
-        options = ["--page-cache", "--timeout", "1000s"]
+        options = ["--timeout", "1000s"]
         # A mount keeps ignoring the signals that its parent ignores, as a background job does.
         prefix = ["env", "--default-signal"]
         mount = stack.enter_context(

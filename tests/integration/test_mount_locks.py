@@ -207,7 +207,7 @@ def test_two_mounts_create_and_unlink_one_name(mount_points):
         for _ in range(300):
             with open_descriptor(root / "name", os.O_CREAT | os.O_TRUNC | os.O_RDWR) as descriptor:
                 # The kernel's size is stale if another caller has just written the file.
-                assert get_error_number(os.write, descriptor, b"data") in [0, errno.ESTALE]
+                assert os.write(descriptor, b"data") == 4
                 fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
                 assert os.write(descriptor, b"data") == 4
             (root / "name").unlink(missing_ok=True)

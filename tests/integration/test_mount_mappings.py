@@ -1,4 +1,4 @@
-"""No mapping can change a file, and each follows the changes that its mount has seen."""
+"""No mapping can change a file. A shared one denies changes, and a private one follows them."""
 
 import contextlib
 import errno
@@ -38,22 +38,16 @@ REFRESHES = {
     "write": lambda _, descriptor: os.pwrite(descriptor, b"w", 0),
     "lock": lambda _, descriptor: fcntl.flock(descriptor, fcntl.LOCK_EX),
 }
-with_each_mapping = pytest.mark.parametrize("mount_mode, file_mode, flags", [
-    pytest.param("default", 0o644, mmap.MAP_PRIVATE, id="private"),
-    pytest.param("default", 0o444, mmap.MAP_SHARED, id="read-only-file"),
-    pytest.param("pid-namespace", 0o444, mmap.MAP_SHARED, id="pid-namespace"),
-    pytest.param("page-cache", 0o644, mmap.MAP_SHARED, id="page-cache"),
-])
+with_each_namespace = with_mount_modes("default", "pid-namespace")
 
 
 @pytest.fixture
-def mapped_file(file_paths, file_mode, flags):
+def mapped_file(file_paths):
     """Yields the result of map_for_reading, and a writable descriptor on each mount."""
     left, right = file_paths
     with open_descriptor(left, os.O_RDWR) as local, open_descriptor(right, os.O_RDWR) as other:
         os.write(local, b"old")
-        left.chmod(file_mode)
-        with open_descriptor(left) as reader, map_for_reading(reader, 1 << 20, flags) as load_bytes:
+        with map_for_reading(local, 1 << 20, mmap.MAP_PRIVATE) as load_bytes:
             yield load_bytes, local, other
 
 
@@ -67,12 +61,39 @@ def test_a_shared_mapping_of_a_writable_descriptor_gives_enodev(mount_points, fi
             assert get_error_number(mmap.mmap, descriptor, 0, access=access) == errno.ENODEV
 
 
-@with_mount_modes("default", "page-cache")
-def test_only_page_cache_allows_a_shared_mapping_of_a_writable_file(file_paths, mount_mode):
-    file_paths[1].write_bytes(b"old")
-    with open_descriptor(file_paths[0]) as reader:
-        error_number = get_error_number(mmap.mmap, reader, 0, prot=mmap.PROT_READ)
-    assert error_number == (0 if mount_mode == "page-cache" else errno.ENODEV)
+@pytest.mark.parametrize("option", ["--page-cache", "--shared-mappings"])
+def test_only_shared_mappings_allows_a_shared_mapping_of_a_writable_file(
+    single_node, tmp_path, option
+):
+    path = tmp_path / "mount/file"
+    with mount_file_system(single_node, path.parent, option):
+        path.write_bytes(b"old")
+        with open_descriptor(path) as reader:
+            error_number = get_error_number(mmap.mmap, reader, 0, prot=mmap.PROT_READ)
+    assert error_number == (0 if option == "--shared-mappings" else errno.ENODEV)
+
+
+@pytest.mark.parametrize("mount_mode, file_mode", [
+    ("default", 0o444), ("pid-namespace", 0o444), ("shared-mappings", 0o644),
+])
+@pytest.mark.parametrize("writer_index", [0, 1])
+def test_a_shared_mapping_and_a_writer_exclude_each_other(file_paths, file_mode, writer_index):
+    reader_path, writer_path = file_paths[0], file_paths[writer_index]
+    for index in range(1, 4):
+        data = bytes([index]) * index
+        with open(writer_path, "wb", buffering=0) as writer:
+            writer_path.chmod(file_mode)
+            with open_descriptor(reader_path) as reader:
+                writer.write(data)
+                assert os.pread(reader, 100, 0) == data
+                assert get_error_number(mmap.mmap, reader, 0, prot=mmap.PROT_READ) == errno.ENODEV
+        with contextlib.ExitStack() as stack:
+            with open_descriptor(reader_path) as reader:
+                load_bytes = stack.enter_context(map_for_reading(reader, index))
+            writer_path.chmod(0o644)
+            assert get_error_number(open, writer_path, "ab") == errno.ETXTBSY
+            assert get_error_number(os.truncate, writer_path, 0) == errno.ETXTBSY
+            assert load_bytes(index) == data
 
 
 def test_the_mount_logs_the_reason_of_enodev_once(single_node, tmp_path):
@@ -98,7 +119,7 @@ def test_a_store_into_a_private_mapping_changes_no_file(file_paths):
         assert (file.read(), memory[:]) == (b"new", b"own")
 
 
-@with_each_mapping
+@with_each_namespace
 def test_a_mapping_shows_a_change_after_any_call_on_its_file(file_paths, mapped_file):
     load_bytes, local, other = mapped_file
     for index, name in enumerate(list(REFRESHES) * ROUND_COUNT, 1):
@@ -109,7 +130,7 @@ def test_a_mapping_shows_a_change_after_any_call_on_its_file(file_paths, mapped_
         assert (load_bytes(1, 1), load_bytes(1, end_offset)) == (value, value), name
 
 
-@with_each_mapping
+@with_each_namespace
 def test_a_mapping_shows_a_truncation_and_an_extension(mapped_file):
     load_bytes, local, other = mapped_file
     for _ in range(ROUND_COUNT):
@@ -121,7 +142,7 @@ def test_a_mapping_shows_a_truncation_and_an_extension(mapped_file):
         assert load_bytes(3) == b"o\0\0"
 
 
-@with_each_mapping
+@with_each_namespace
 def test_a_mapping_shows_each_write_beside_a_local_writer_and_page_faults(mapped_file):
     load_bytes, local, other = mapped_file
     os.ftruncate(local, 10000)
@@ -133,7 +154,7 @@ def test_a_mapping_shows_each_write_beside_a_local_writer_and_page_faults(mapped
                 assert load_bytes(1, 9000) == bytes([value])
 
 
-@with_each_mapping
+@with_each_namespace
 def test_a_mapping_shows_a_write_through_a_hard_link_at_once(file_paths, mapped_file):
     link = file_paths[0].with_name("link")
     os.link(file_paths[0], link)
@@ -145,17 +166,17 @@ def test_a_mapping_shows_a_write_through_a_hard_link_at_once(file_paths, mapped_
             assert mapped_file[0](len(data)) == data
 
 
-def test_an_idle_shared_mapping_follows_writes_while_another_node_is_paused(
+def test_an_idle_mapping_follows_writes_while_another_node_is_paused(
     start_cluster, tmp_path
 ):
     cluster = start_cluster(node_count=2, replica_count=1)
-    options = ["--timeout", "1000s", "--page-cache"]
+    options = ["--timeout", "1000s"]
     with mount_twice(cluster, tmp_path, *options) as (left, right), contextlib.ExitStack() as stack:
         mappings = []
         for path in [left / "file", make_directory_on_node(left / "directory", 1) / "file"]:
             path.write_bytes(b"0")
             descriptor = stack.enter_context(open_descriptor(path))
-            mappings.append(stack.enter_context(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)))
+            mappings.append(stack.enter_context(mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE)))
             assert mappings[-1][:] == b"0"
         writer = stack.enter_context(open_descriptor(right / "file", os.O_WRONLY))
         with pause_process(cluster.get_primary(1)["pid"]):
@@ -166,28 +187,41 @@ def test_an_idle_shared_mapping_follows_writes_while_another_node_is_paused(
 
 def test_a_mount_that_has_lost_its_locks_drops_stale_pages(single_node, tmp_path):
     left, right = tmp_path / "left/file", tmp_path / "right/file"
-    options = ["--client-timeout", "1s", "--page-cache"]
+    options = ["--client-timeout", "1s", "--shared-mappings"]
     with (
         mount_file_system(single_node, left.parent, *options) as mount,
         mount_file_system(single_node, right.parent),
-        open(right, "w+b", buffering=0) as other,
         contextlib.ExitStack() as stack,
     ):
-        other.write(b"old")
+        left.write_bytes(b"old")
         local = os.open(left, os.O_RDONLY)
         stack.callback(get_error_number, os.close, local)
         fcntl.flock(local, fcntl.LOCK_EX)
         load_bytes = stack.enter_context(map_for_reading(local, 3))
         assert load_bytes(3) == b"old"
         with pause_process(mount.pid):
-            fcntl.flock(other, fcntl.LOCK_EX)
-            os.pwrite(other.fileno(), b"new", 0)
+            fcntl.flock(stack.enter_context(open_descriptor(right)), fcntl.LOCK_EX)
+            wait_until(lambda: get_error_number(right.write_bytes, b"new") == 0, "the write")
         wait_until(lambda: load_bytes(3) != b"old", "the drop of the page")
         assert_io_error(os.pread, local, 3, 0)
-        assert os.pwrite(other.fileno(), b"end", 0) == 3
 
 
-@with_mount_modes("default", "page-cache")
+def test_a_cached_read_fails_after_a_write_during_the_expiry_of_its_mount(single_node, tmp_path):
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    options = ["--client-timeout", "1s", "--shared-mappings"]
+    with (
+        mount_file_system(single_node, left.parent, *options) as mount,
+        mount_file_system(single_node, right.parent),
+    ):
+        left.write_bytes(b"old")
+        with open_descriptor(left) as reader:
+            assert os.pread(reader, 100, 0) == b"old"
+            with pause_process(mount.pid):
+                wait_until(lambda: get_error_number(right.write_bytes, b"longer") == 0, "the write")
+            assert get_error_number(os.pread, reader, 100, 0) == errno.ESTALE
+            assert left.read_bytes() == b"longer"
+
+
 def test_a_private_mapping_can_be_the_buffer_of_calls_on_its_own_file(file_paths):
     """The kernel splits these calls, and faults their pages in while it holds the inode's lock."""
     data = os.urandom((1 << 20) + 10000)
@@ -226,8 +260,8 @@ def test_a_mount_that_cannot_start_a_thread_refreshes_a_mapping(single_node, tmp
             assert process.wait(timeout=60) == 0
 
 
-@with_each_mapping
-def test_an_idle_mapping_shows_a_change_at_once(mapped_file):
+@with_each_namespace
+def test_an_idle_private_mapping_shows_a_change_at_once(mapped_file):
     load_bytes, _, other = mapped_file
     values, results = [bytes([index]) for index in range(ROUND_COUNT)], []
     for value in values:

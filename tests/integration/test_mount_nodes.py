@@ -9,12 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     mount_file_system, open_descriptor, pause_process, requires_fuse, with_mount_modes,
 )
-from system_calls import LIBC, get_error_number
+from system_calls import LIBC, get_error_number, write_without_retry
 
 pytestmark = requires_fuse
 IN_CREATE = 0x100
@@ -46,7 +45,7 @@ def test_one_name_overwrites_the_bytes_that_another_name_has_appended(file_paths
     ):
         for index in range(50):
             os.write(first, b"old")
-            os.pwrite(second, b"new", 3 * index)
+            write_without_retry(second, b"new", 3 * index)
     assert file_paths[1].read_bytes() == b"new" * 50
 
 
@@ -59,24 +58,33 @@ def test_a_lock_refreshes_the_size_after_a_correction_has_timed_out(file_paths):
         assert get_error_number(os.setxattr, descriptor, "user.name", b"") == errno.EOPNOTSUPP
         right.write_bytes(b"old")
         fcntl.flock(descriptor, fcntl.LOCK_EX)
-        os.pwrite(descriptor, b"d", 1)
+        write_without_retry(descriptor, b"d", 1)
     assert right.read_bytes() == b"odd"
 
 
+@with_mount_modes("default", "pid-namespace")
 def test_a_repeated_truncation_restores_the_size_from_before_another_truncation(file_paths):
+    """os.ftruncate repeats the call after EINTR."""
     left, right = file_paths
-    error_numbers = set()
     with open_descriptor(left, os.O_WRONLY) as descriptor:
         for _ in range(20):
-            os.truncate(left, 100)
             os.truncate(right, 1)
-            assert get_error_number(os.ftruncate, descriptor, 100) in [0, errno.ESTALE]
-            error_numbers.add(get_error_number(os.ftruncate, descriptor, 100))
-            os.fstat(descriptor)
             os.ftruncate(descriptor, 100)
-    assert error_numbers <= {0, errno.ESTALE}
-    with expect_known_bug("TRUNC1", is_race=True):
-        assert error_numbers == {0}
+            assert right.stat().st_size == 100
+
+
+@with_mount_modes("pid-namespace")
+@pytest.mark.parametrize("update", [
+    pytest.param(lambda descriptor: os.ftruncate(descriptor, 3), id="ftruncate"),
+    pytest.param(lambda descriptor: os.pwrite(descriptor, b"new", 3), id="pwrite"),
+])
+def test_the_repetitions_of_an_update_end_if_the_kernel_size_stays_wrong(file_paths, update):
+    left, right = file_paths
+    with open_descriptor(left, os.O_WRONLY) as local, open_descriptor(right, os.O_WRONLY) as other:
+        os.write(local, b"old")
+        left.unlink()
+        os.ftruncate(other, 1)
+        assert get_error_number(update, local) == errno.ESTALE
 
 
 @with_mount_modes("pid-namespace")
@@ -87,7 +95,7 @@ def test_a_file_without_a_known_name_stays_writable_after_a_chmod(file_paths):
         right.chmod(0o600)
         assert not left.exists()
         os.write(descriptor, b"old")
-        os.pwrite(descriptor, b"d", 1)
+        write_without_retry(descriptor, b"d", 1)
         assert os.lseek(descriptor, 0, os.SEEK_END) == 3
     assert right.read_bytes() == b"odd"
 

@@ -224,13 +224,13 @@ def test_a_silent_mount_with_an_open_file_delays_no_update(single_node, tmp_path
     script = """
         import mmap, os, sys
         reader, writer = (os.open(sys.argv[1], flags) for flags in [os.O_RDONLY, os.O_RDWR])
-        memory = mmap.mmap(reader, 0, prot=mmap.PROT_READ)
+        memory = mmap.mmap(reader, 0, mmap.MAP_PRIVATE)
         input(f"{memory[:].decode()}\\n")
     """
     left, right = tmp_path / "left", tmp_path / "right"
     with (
         mount_file_system(single_node, right),
-        mount_file_system(single_node, left, "--page-cache", "--client-timeout", "1000s") as mount,
+        mount_file_system(single_node, left, "--client-timeout", "1000s") as mount,
     ):
         (right / "file").write_bytes(b"old")
         with start_script(script, left / "file") as process, contextlib.ExitStack() as stack:
@@ -299,7 +299,7 @@ def test_a_write_at_the_end_can_be_repeated_after_its_timeout(single_node, tmp_p
                 assert_io_error(os.pwrite, file.fileno(), b"new", 3)
             # If the first write has committed, the second looks like RWF_APPEND at an old size.
             repeat_call = functools.partial(get_error_number, os.pwrite, file.fileno(), b"end", 3)
-            assert repeat_call() in [0, errno.EIO, errno.ESTALE]
+            assert repeat_call() in [0, errno.EIO]
             wait_until(lambda: repeat_call() == 0, "the success of the write")
             assert retry_after_timeout(os.pread, file.fileno(), 100, 0) == b"oldend"
 

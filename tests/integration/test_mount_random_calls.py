@@ -47,7 +47,7 @@ def draw_update(generator):
     ])
 
 
-@with_mount_modes("default", "page-cache", "pid-namespace")
+@with_mount_modes("default", "pid-namespace")
 @pytest.mark.parametrize("seed", range(int(os.environ.get("MINITX_MOUNT_SEED_COUNT", 1))))
 def test_random_calls_give_the_results_of_a_local_file(file_paths, tmp_path, seed):
     generator, local_path = random.Random(seed), tmp_path / "local"
@@ -67,9 +67,7 @@ def test_random_calls_give_the_results_of_a_local_file(file_paths, tmp_path, see
             flags, function, arguments = draw_update(generator)
             writer = writers[generator.choice(paths), flags]
             function(writers[local_path, flags], *arguments)
-            if error_number := get_error_number(function, writer, *arguments):
-                assert (error_number, flags) == (errno.ESTALE, 0)
-                function(writer, *arguments)
+            function(writer, *arguments)
             reader, expected = generator.choice(readers), local_path.read_bytes()
             check = generator.choice(["none", "lseek", "pread", "sendfile"])
             if check == "lseek":

@@ -9,7 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import wait_until
-from mounts import open_descriptor, requires_fuse, start_script, with_mount_modes
+from mounts import (
+    open_descriptor, repeat_in_background, requires_fuse, start_script, with_mount_modes,
+)
 from system_calls import (
     map_for_reading,
     map_privately,
@@ -18,7 +20,7 @@ from system_calls import (
     read_with_sendfile,
 )
 
-pytestmark = [requires_fuse, with_mount_modes("default", "page-cache", "pid-namespace")]
+pytestmark = [requires_fuse, with_mount_modes("default", "pid-namespace")]
 ROUND_COUNT = 100
 # Arguments: the path, and a statement to repeat. A page fill may give ESTALE after a truncation.
 LOOP_SCRIPT = """
@@ -160,7 +162,7 @@ def test_a_lock_holder_sees_an_append_after_a_short_read_of_a_page(file_paths):
         assert read_with_sendfile(file.fileno()) == b"headerrecord"
 
 
-def test_sendfile_ends_at_the_size_after_an_append_races_a_truncation(file_paths, mount_mode):
+def test_sendfile_ends_at_the_size_after_an_append_races_a_truncation(file_paths):
     left, right = file_paths
     with (
         open_descriptor(right, os.O_RDWR) as other,
@@ -174,7 +176,7 @@ def test_sendfile_ends_at_the_size_after_an_append_races_a_truncation(file_paths
             truncation = executor.submit(os.ftruncate, other, 1)
             os.write(appender, b"append")
             truncation.result()
-            size = os.fstat(reader if mount_mode == "page-cache" else other).st_size
+            size = os.fstat(other).st_size
             assert len(read_with_sendfile(reader)) == size
 
 
@@ -188,6 +190,19 @@ def test_the_kernel_size_covers_an_append_that_raced_another(file_paths):
                 data = os.pread(descriptors[1], 1000, 0)
                 for record, size in zip(records, sizes):
                     assert data.rindex(record) < size <= len(data)
+
+
+def test_fstat_returns_no_size_above_the_kernel_size(file_paths):
+    """A splice below such a size would report the end of the file."""
+
+    def compare_sizes(_):
+        with open_descriptor(file_paths[0]) as reader:
+            for _ in range(200):
+                assert os.fstat(reader).st_size <= read_kernel_size(reader)
+
+    with open(file_paths[1], "ab", buffering=0) as appender:
+        with repeat_in_background(lambda _: appender.write(b"x")), ThreadPoolExecutor(8) as pool:
+            list(pool.map(compare_sizes, range(8)))
 
 
 def test_a_late_reply_to_utime_undoes_no_extension(file_paths):

@@ -51,7 +51,7 @@ struct InodeUse {
   InodeId inode;
   uint64_t pin_count = 0;
   uint64_t open_count = 0;
-  // The opens with OpenAccess::kExecute and kWriteExecutable, which `open_count` omits. One of the
+  // The opens with OpenAccess::kDenyWrite and kWrite, which `open_count` omits. One of the
   // two is 0.
   uint64_t execution_count = 0;
   uint64_t writer_count = 0;

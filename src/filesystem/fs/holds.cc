@@ -30,11 +30,9 @@ Task<> expect_name(Transaction& transaction, InodeId id, const EntryName& entry)
   co_return make_errno(ESTALE, "inode_number={} no longer has name=\"{}\"", id.number, entry.name);
 }
 
-Task<> commit_open(Transaction& transaction, InodeId id, const Inode& inode, CheckedOpen& open) {
+Task<> commit_open(Transaction& transaction, InodeId id, CheckedOpen& open) {
   if (open.options.expected_name)
     co_await expect_name(transaction, id, *open.options.expected_name);
-  if (open.options.access == OpenAccess::kWrite)
-    co_await expect_not_executed(transaction, id, inode);
   const Inode current = co_await commit_and_read_inode(transaction, id);
   open.attributes = make_attributes(get_inode_address(id), current);
   co_return kDone;
@@ -42,8 +40,8 @@ Task<> commit_open(Transaction& transaction, InodeId id, const Inode& inode, Che
 
 Task<> check_nested_open(Transaction& transaction, InodeId id, CheckedOpen& open) {
   transaction.omit_fence();
-  const Inode inode = co_await load_inode(transaction, id);
-  co_return co_await commit_open(transaction, id, inode, open);
+  co_await load_inode(transaction, id);
+  co_return co_await commit_open(transaction, id, open);
 }
 
 // `open` may be null.
@@ -55,7 +53,7 @@ Task<Hold> add_hold(Transaction& transaction, InodeId id, StateKind kind, Checke
   Hold hold = co_await create_hold(transaction, get_inode_address(id), client, kind);
   add_to_reference_count(transaction, id, 1);
   if (open != nullptr) {
-    co_await commit_open(transaction, id, inode, *open);
+    co_await commit_open(transaction, id, *open);
   } else {
     co_await transaction.commit();
   }
@@ -171,13 +169,13 @@ Task<> count_open(Volume& volume, InodeId inode, CheckedOpen* open) {
 }  // namespace
 
 StateKind get_hold_kind(OpenAccess access) {
-  if (access == OpenAccess::kWriteExecutable) return StateKind::kWriteHold;
-  return access == OpenAccess::kExecute ? StateKind::kExecutionHold : StateKind::kHold;
+  if (access == OpenAccess::kWrite) return StateKind::kWriteHold;
+  return access == OpenAccess::kDenyWrite ? StateKind::kExecutionHold : StateKind::kHold;
 }
 
 uint64_t InodeUse::*get_open_count_member(OpenAccess access) {
-  if (access == OpenAccess::kWriteExecutable) return &InodeUse::writer_count;
-  return access == OpenAccess::kExecute ? &InodeUse::execution_count : &InodeUse::open_count;
+  if (access == OpenAccess::kWrite) return &InodeUse::writer_count;
+  return access == OpenAccess::kDenyWrite ? &InodeUse::execution_count : &InodeUse::open_count;
 }
 
 InodeUse& get_inode_use(Volume& volume, InodeId inode) {
@@ -200,8 +198,8 @@ Task<> begin_open(Volume& volume, InodeId inode) { return count_open(volume, ino
 
 Task<Attributes> begin_checked_open(Volume& volume, InodeId inode, OpenOptions options) {
   if (get_hold_kind(options.access) != StateKind::kHold && inode.get_type() != S_IFREG) {
-    co_return make_errno(EACCES, "cannot execute inode_number={} of type={:#o}", inode.number,
-                         inode.get_type());
+    co_return make_errno(EACCES, "cannot write or execute inode_number={} of type={:#o}",
+                         inode.number, inode.get_type());
   }
   // Otherwise O_TRUNC would free the extents, and the first write would then fail.
   if (inode.is_external() && options.access != OpenAccess::kRead)

@@ -41,7 +41,7 @@ class MountInterface {
   // Like FileSystem::create of a regular file with CreateOptions::opens_inode.
   Task<Attributes> create_and_open(InodeId directory, std::string name, CreateOptions options,
                                    OpenAccess access) const;
-  // `access` is that of the open. CreateOptions::opens_inode counts as OpenAccess::kWrite.
+  // `access` is that of the open. CreateOptions::opens_inode counts as OpenAccess::kRead.
   Task<> close_inode(InodeId inode, OpenAccess access) const;
 
   Task<ReadResult> read(InodeId inode, uint64_t offset, size_t length) const;

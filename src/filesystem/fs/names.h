@@ -28,7 +28,7 @@ Task<> attach_first_block(Transaction& transaction, NodeId node_id, ByteView dat
 // `link_target` is empty unless `type` is S_IFLNK. `access` is for CreateOptions::opens_inode.
 Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type,
                               const CreateOptions& options, std::string_view link_target,
-                              OpenAccess access = OpenAccess::kWrite);
+                              OpenAccess access = OpenAccess::kRead);
 // Stores the new attributes of `inode` in `attributes`, unless that is null.
 Task<> link_inode(Transaction& transaction, InodeId inode, Name name,
                   Attributes* attributes = nullptr);

@@ -17,19 +17,12 @@ Timestamp get_current_time();
 
 enum class OpenAccess : uint8_t {
   kRead,
-  // The open fails with ETXTBSY while any client has the file open with kExecute.
+  // Until the close, each open with kDenyWrite by any client fails with ETXTBSY.
   kWrite,
-  // Like kWrite. Until the close, each open with kExecute by any client fails with ETXTBSY.
-  kWriteExecutable,
-  // Until the close, each change of the file's data or size by any client fails with ETXTBSY.
-  kExecute
+  // Until the close, each open with kWrite and each change of the file's data or size by any client
+  // fails with ETXTBSY.
+  kDenyWrite
 };
-
-// Returns the access for writing a file with `mode`. Only a file with an execute bit gets
-// kWriteExecutable, which costs two more updates if this client also has the file open for reading.
-constexpr OpenAccess get_write_access(uint32_t mode) {
-  return (mode & 0111) != 0 ? OpenAccess::kWriteExecutable : OpenAccess::kWrite;
-}
 
 struct EntryName {
   InodeId directory;

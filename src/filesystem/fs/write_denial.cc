@@ -25,7 +25,7 @@ Task<> expect_count_sign(Transaction& transaction, InodeId id, const Inode& inod
   if (!current.matches(id) || client_count <= 0) co_return make_restart();
   start_execution_sweep(transaction.get_volume(), id);
   co_return make_errno(ETXTBSY, "file is being {}: inode_number={} client_count={}",
-                       sign < 0 ? "executed" : "written", id.number, client_count);
+                       sign < 0 ? "executed or mapped" : "written", id.number, client_count);
 }
 
 void add_to_execution_count(Transaction& transaction, InodeId id, int64_t delta) {
@@ -39,18 +39,12 @@ Task<Inode> load_writable_file(Transaction& transaction, InodeId id) {
   const Inode inode = co_await load_regular_file(transaction, id);
   if (inode.reference_count == 0) {
     transaction.expect(MINITX_INODE_FIELD(id, reference_count), view_bytes(inode.reference_count));
+  } else if (!inode.has_extension()) {
+    expect_extension_state(transaction, id, inode);
   } else {
-    co_await expect_not_executed(transaction, id, inode);
+    co_await expect_count_sign(transaction, id, inode, -1);
   }
   co_return inode;
-}
-
-Task<> expect_not_executed(Transaction& transaction, InodeId id, const Inode& inode) {
-  if (!inode.has_extension()) {
-    expect_extension_state(transaction, id, inode);
-    co_return kDone;
-  }
-  co_return co_await expect_count_sign(transaction, id, inode, -1);
 }
 
 Task<> count_added_hold(Transaction& transaction, InodeId id, const Inode& inode, StateKind kind) {

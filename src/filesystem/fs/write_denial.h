@@ -1,5 +1,5 @@
-// Denies changes of a file's data and size while a client executes it, and its execution while a
-// client has it open with OpenAccess::kWriteExecutable.
+// Denies changes of a file's data and size while a client has it open with OpenAccess::kDenyWrite,
+// to execute or map it, and denies such opens while a client has it open with OpenAccess::kWrite.
 //
 // Each such client has one hold of StateKind::kExecutionHold or kWriteHold, which counts as 1 or -1
 // in InodeExtension::execution_count. That count changes by add items, and the compares cover only
@@ -13,8 +13,6 @@ namespace minitx::fs {
 // Like load_regular_file, and expects that no client executes the file. Fails with ETXTBSY. If the
 // result has no reference, it expects that too.
 Task<Inode> load_writable_file(Transaction& transaction, InodeId id);
-// `inode` comes from load_inode.
-Task<> expect_not_executed(Transaction& transaction, InodeId id, const Inode& inode);
 
 // These two account for a hold in the count. The first fails with ETXTBSY if the count has the
 // opposite sign.

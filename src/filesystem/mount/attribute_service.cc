@@ -61,12 +61,11 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   if (!found.ok() && !context_.is_removal_race(found.error())) co_return found.error();
   const Observation observed = request.make_observation(
       found.ok() ? *found : make_freed_attributes(node->inode->attributes));
-  if (use == AttributeUse::kStat) {
-    co_await cache_.apply_attributes(node, observed);
-  } else {
-    co_await cache_.apply_size(request, node, observed, /*holds_lock=*/use == AttributeUse::kSeek);
-  }
-  request.send_reply(cache_.make_attributes_reply(*node));
+  Task<fs::Attributes> correction = use == AttributeUse::kStat
+                                        ? cache_.apply_attributes(node, observed)
+                                        : cache_.apply_size(request, node, observed);
+  const fs::Attributes applied = co_await correction;
+  request.send_reply(cache_.make_attributes_reply(*node, applied));
   co_return kDone;
 }
 
@@ -109,8 +108,9 @@ Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
   if (context_.is_removal_race(current.error()) && !is_open_file) {
     current = make_freed_attributes(node->inode->attributes, update.changes);
   } else if (current.error().number == EPERM || current.error().number == EAGAIN) {
+    reply.message =
+        current.error().number == EPERM ? StatusReply{ESTALE} : make_stale_size_reply(*node);
     current = co_await context_.file_system.get_attributes(inode).capture();
-    reply.message = StatusReply{ESTALE};
   }
   if (!current.ok()) co_return current.error();
 

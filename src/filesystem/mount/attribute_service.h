@@ -7,8 +7,8 @@
 
 namespace minitx::mount {
 
-// The system call of a FUSE_GETATTR request. All but the first use the kernel's size.
-enum class AttributeUse : uint8_t { kStat, kSeek, kSeekOrCachedRead };
+// The system call of a FUSE_GETATTR request. A seek uses the kernel's size, under the inode lock.
+enum class AttributeUse : uint8_t { kStat, kSeek };
 
 struct AttributeUpdate {
   fs::AttributeChanges changes;

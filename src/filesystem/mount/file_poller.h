@@ -1,6 +1,7 @@
-// Polls the files that are open for reading. An access to a mapping sends no request, and on some
-// kernels neither does sendfile, nor an asynchronous read at the kernel's size. No writer waits for
-// these polls: they only bound how long such a reader stays behind.
+// Polls the open files. An access to a private mapping sends no request, and on some kernels
+// neither does sendfile, nor an asynchronous read at the kernel's size. An append takes its offset
+// from that size. No writer waits for these polls: they only bound how long the kernel stays
+// behind.
 #pragma once
 
 #include "mount/context.h"

@@ -19,23 +19,23 @@ OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::O
       handles_[++last_handle_id_] = {.node = node,
                                      .access = access,
                                      .is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
-                                     .is_writable = (open_flags & O_ACCMODE) != O_RDONLY};
+                                     .is_writable = (open_flags & O_ACCMODE) != O_RDONLY,
+                                     .initial_data_version = node->inode->attributes.data_version};
   ++node->handle_count;
   if (handle.is_readable) ++node->readable_handle_count;
   if (handle.is_writable) ++node->writable_handle_count;
   if (node->lookup_count > 0) node->inode->watched_node_ids.insert(node->id);
-  handle.is_cached =
-      !handle.is_writable && (context_.options.uses_page_cache || is_read_only(*node));
-  if (handle.is_readable) poller_.start_polling(last_handle_id_, node);
+  poller_.start_polling(last_handle_id_, node);
+  const bool is_direct = !is_cached(last_handle_id_);
   // mmap sends no request, so the mount cannot log the failure itself.
-  if (!handle.is_cached && handle.is_readable && !std::exchange(has_logged_mapping_limit_, true)) {
+  if (is_direct && handle.is_readable && !std::exchange(has_logged_mapping_limit_, true)) {
     spdlog::info(
-        "mmap with MAP_SHARED fails with ENODEV on this mount, because stores through a mapping "
-        "could be lost; it works for a descriptor with O_RDONLY if the file has no write "
-        "permission "
-        "bit or the mount has --page-cache");
+        "mmap with MAP_SHARED fails with ENODEV on this mount, because a mapping could lose or "
+        "miss "
+        "writes; it works if no process has the file open for writing, and the file has no write "
+        "permission bit or the mount has --shared-mappings");
   }
-  return {.handle_id = last_handle_id_, .is_direct = !handle.is_cached, .keeps_pages = true};
+  return {.handle_id = last_handle_id_, .is_direct = is_direct, .keeps_pages = true};
 }
 
 void FileService::remove_handle(HandleId handle_id) {
@@ -56,23 +56,36 @@ void FileService::remove_handle(HandleId handle_id) {
                  context_.library.close_inode(node.get_inode_id(), handle.access)));
 }
 
+Task<fs::Attributes> FileService::open_inode(NodePointer node, fs::OpenOptions& options) {
+  const std::function<Task<fs::Attributes>()> make_task = [&] {
+    return context_.library.open_inode(node->get_inode_id(), options);
+  };
+  if (options.access == fs::OpenAccess::kRead && node->writable_handle_count == 0 &&
+      (context_.options.allows_shared_mappings || is_read_only(*node))) {
+    options.access = fs::OpenAccess::kDenyWrite;
+    const auto opened = co_await context_.retry_while_text_busy(make_task).capture();
+    if (opened.ok()) co_return *opened;
+    const int error_number = opened.error().number;
+    if (error_number != ETXTBSY && error_number != EREMOTE) co_return opened.error();
+    options.access = fs::OpenAccess::kRead;
+  }
+  co_return co_await context_.retry_while_text_busy(make_task);
+}
+
 Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_flags) {
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   co_await context_.requests.wait_for_abandoned_updates(inode.generation);
-  fs::OpenOptions options = {.access = get_open_access(open_flags, node->inode->attributes.mode)};
+  fs::OpenOptions options = {.access = get_open_access(open_flags)};
   if (node->is_name_cached && context_.nodes.get_nodes().contains(node->name.parent_id)) {
     options.expected_name = {context_.nodes.get_node(node->name.parent_id)->get_inode_id(),
                              node->name.name};
   }
-  const std::function<Task<fs::Attributes>()> make_task = [&] {
-    return context_.library.open_inode(inode, options);
-  };
-  const auto opened = co_await context_.retry_while_text_busy(make_task).capture();
+  const auto opened = co_await open_inode(node, options).capture();
   open_retries_.release_inode(inode);
   if (opened.error().number == ESTALE) open_retries_.expect_retry(node->name);
   if (!opened.ok()) co_return opened.error();
-  const fs::Result<> applied =
+  const auto applied =
       co_await cache_.apply_attributes(node, request.make_observation(*opened)).capture();
   if (!applied.ok() || node->is_retired) {
     references_.start_close(inode, options.access);
@@ -82,6 +95,19 @@ Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_fla
   }
   const OpenReply reply = add_handle(node, open_flags, options.access);
   if (!request.send_reply(reply)) remove_handle(reply.handle_id);
+  co_return kDone;
+}
+
+Task<> FileService::validate_cached_handle(Request& request, HandleId handle_id) {
+  const Handle handle = handles_.at(handle_id);
+  Node& node = *handle.node;
+  const fs::Attributes current = co_await context_.file_system.get_attributes(node.get_inode_id());
+  node.inode->record_attributes(request.make_observation(current), context_.clock.get_time());
+  if (current.data_version != handle.initial_data_version) {
+    co_return fs::make_errno(ESTALE, "inode_number={} has changed while this mount was expired",
+                             current.inode.number);
+  }
+  request.send_reply(cache_.make_attributes_reply(node, node.kernel.attributes));
   co_return kDone;
 }
 
@@ -134,8 +160,7 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   if (!result.is_refused && result.offset + length == result.attributes.size) {
     node->kernel.last_extension = {result.offset, result.attributes.data_version};
   }
-  // After a refusal the kernel has the current size, so a repetition of the call succeeds.
-  LockedReply reply = {StatusReply{ESTALE}};
+  LockedReply reply = {make_stale_size_reply(*node)};
   if (!result.is_refused) {
     reply = {WriteReply{length}, offset + length, *mode == fs::WriteMode::kNoOverwrite};
   }
@@ -181,9 +206,7 @@ Task<> FileService::flush_file(Request& request, HandleId handle_id, uint64_t ow
   const NodePointer node = handles_.at(handle_id).node;
   co_await locks_.release_process_locks(node->get_inode_id(), handle_id, owner_id);
   // A correction in the background uses the mount, and would make an umount after this close fail.
-  if (handles_.contains(handle_id) && handles_.at(handle_id).is_readable) {
-    poller_.start_polling(handle_id, node);
-  }
+  if (handles_.contains(handle_id)) poller_.start_polling(handle_id, node);
   co_await cache_.finish_corrections(node);
   request.send_success();
   co_return kDone;

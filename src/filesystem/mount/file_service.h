@@ -1,7 +1,8 @@
 // Serves the requests about open regular files.
 //
 // Every writable handle is direct, so no page can become dirty, and each accepted byte is durable
-// before the reply. journal/mount-without-dirty-pages.md has the reasons.
+// before the reply. A cached handle denies all writes to its file, so its pages and size cannot
+// become stale. journal/mount-without-dirty-pages.md has the reasons.
 #pragma once
 
 #include "mount/context.h"
@@ -24,6 +25,9 @@ class FileService {
         locks_(locks) {}
 
   Task<> open_file(Request& request, FuseNodeId node_id, int open_flags);
+  // Serves the FUSE_GETATTR before a read or seek. Fails with ESTALE if the file has changed, which
+  // is possible only after this mount has expired.
+  Task<> validate_cached_handle(Request& request, HandleId handle_id);
   Task<> read_file(Request& request, FuseNodeId node_id, uint64_t offset, size_t length,
                    bool fills_pages);
   // `open_flags` are the descriptor's. They lack the call's RWF_APPEND or RWF_NOAPPEND.
@@ -40,7 +44,9 @@ class FileService {
   // Takes over one open of the inode with `access`.
   OpenReply add_handle(const NodePointer& node, int open_flags, fs::OpenAccess access);
   void remove_handle(HandleId handle_id);
-  bool is_cached(HandleId handle_id) const { return handles_.at(handle_id).is_cached; }
+  bool is_cached(HandleId handle_id) const {
+    return handles_.at(handle_id).access == fs::OpenAccess::kDenyWrite;
+  }
 
   // Call periodically.
   void poll_files() { poller_.poll_files(); }
@@ -51,11 +57,13 @@ class FileService {
     fs::OpenAccess access = fs::OpenAccess::kRead;
     bool is_readable = false;
     bool is_writable = false;
-    bool is_cached = false;
+    uint64_t initial_data_version = 0;
     // The end of the last request, if it appended. The next part of a split call starts there.
     std::optional<uint64_t> append_end_offset;
   };
 
+  // Opens the node's inode. Changes `options.access` to kDenyWrite if the handle is to be cached.
+  Task<fs::Attributes> open_inode(NodePointer node, fs::OpenOptions& options);
   static fs::Result<fs::WriteMode> select_write_mode(const Handle& handle, uint64_t offset,
                                                      int open_flags);
 

@@ -15,43 +15,36 @@ bool may_have_pending_reply(const Node& node) {
          (node.writable_handle_count > 0 || node.kernel.has_unapplied_reply());
 }
 
+Task<> discard_result(Task<fs::Attributes> task) {
+  co_await task;
+  co_return kDone;
+}
+
 }  // namespace
 
-Task<> KernelCache::update_nodes(NodePointer node, Observation observed) {
+Task<fs::Attributes> KernelCache::update_nodes(NodePointer node, Observation observed) {
   node->inode->record_attributes(observed, context_.clock.get_time());
   const fs::KeyedMutex::Guard guard =
       co_await update_mutex_.acquire(node->get_inode_id().generation);
   fs::Attributes current = node->inode->attributes;
   co_await update_other_nodes(node, current);
   current = co_await drop_stale_pages(node, current);
-  co_return co_await publish_attributes(node, current);
+  co_await publish_attributes(node, current);
+  co_return current;
 }
 
-Task<> KernelCache::apply_attributes(NodePointer node, Observation observed) {
-  co_await update_nodes(node, observed);
-  co_return co_await reload_attributes(node);
+Task<fs::Attributes> KernelCache::apply_attributes(NodePointer node, Observation observed) {
+  const fs::Attributes current = co_await update_nodes(node, observed);
+  co_await reload_attributes(node);
+  co_return current;
 }
 
-Task<> KernelCache::apply_size(Request& request, NodePointer node, Observation observed,
-                               bool holds_lock) {
-  KernelInode& kernel = node->kernel;
-  co_await update_nodes(node, observed);
-  bool has_size = !kernel.is_outdated();
-  if (holds_lock) {
-    has_size = co_await correct_under_lock(request, node);
-    if (!request.has_reply()) kernel.record_locked_reply();
-  } else if (!has_size && !may_have_pending_reply(*node)) {
-    co_await reload_attributes(node);
-    has_size = !node->is_retired;
-  } else if (!has_size) {
-    // The fetch suffices for lseek, which has the lock. A read does not block the reload, and its
-    // page fills fail until that has finished.
-    has_size = co_await context_.kernel.fetch_attributes(context_.nodes.get_location(*node));
-    start_reload(node);
-    const std::function<bool()> is_reloaded = [&] { return !kernel.needs_reload(); };
-    co_await context_.clock.wait_until(is_reloaded, kReloadTimeout);
-  }
-  if (has_size) co_return kDone;
+Task<fs::Attributes> KernelCache::apply_size(Request& request, NodePointer node,
+                                             Observation observed) {
+  const fs::Attributes current = co_await update_nodes(node, observed);
+  const bool has_size = co_await correct_under_lock(request, node);
+  if (!request.has_reply()) node->kernel.record_locked_reply();
+  if (has_size) co_return current;
   co_return fs::make_errno(ESTALE, "the kernel has an old size of inode_number={}",
                            node->get_inode_id().number);
 }
@@ -69,7 +62,7 @@ Task<> KernelCache::reply_under_lock(Request& request, NodePointer node, Observa
   if (!request.has_reply() && !reply.message) {
     kernel.attributes = current;
     kernel.record_forced_reply();
-    request.send_reply(make_attributes_reply(*node));
+    request.send_reply(make_attributes_reply(*node, current));
     co_return kDone;
   }
   // An abandoned request has released the lock, and its error has changed no size.
@@ -307,7 +300,7 @@ Task<Bytes> KernelCache::read_pages(NodePointer node, uint64_t offset, size_t le
     if (size < inode.attributes.size) continue;
     if (size < kernel.max_size) {
       const bool is_lowered = co_await lower_size_during_fill(node, size);
-      context_.requests.start_background_task(apply_attributes(node, observed));
+      context_.requests.start_background_task(discard_result(apply_attributes(node, observed)));
       if (size != inode.attributes.size || (is_lowered && size < kernel.attributes.size)) continue;
       if (!is_lowered && size < kernel.max_size) {
         co_return fs::make_errno(ESTALE, "inode_number={} was truncated: size={} kernel_size={}",
@@ -319,12 +312,14 @@ Task<Bytes> KernelCache::read_pages(NodePointer node, uint64_t offset, size_t le
   }
 }
 
-AttributesReply KernelCache::make_attributes_reply(Node& node) const {
+AttributesReply KernelCache::make_attributes_reply(Node& node,
+                                                   const fs::Attributes& attributes) const {
+  if (attributes.update_count != node.inode->attributes.update_count) return {attributes};
   if (context_.options.cache_timeout > Duration::zero() && node.lookup_count > 0) {
     node.kernel.has_unexpired_attributes = true;
     node.inode->watched_node_ids.insert(node.id);
   }
-  return {node.kernel.attributes, context_.options.cache_timeout};
+  return {attributes, context_.options.cache_timeout};
 }
 
 }  // namespace minitx::mount

@@ -21,21 +21,29 @@ struct LockedReply {
   bool may_be_append = false;
 };
 
+// Returns the reply to an update that was refused because the kernel had an old size. The refusal
+// corrects that size, and most programs repeat a call after EINTR. They must not do that on a
+// retired node, where each repetition could fail.
+inline StatusReply make_stale_size_reply(const Node& node) {
+  return {node.is_retired ? ESTALE : EINTR};
+}
+
 class KernelCache {
  public:
-  // The kernel reads a page before the size, so a thread that holds an invalidated page could take
-  // its padding for appended bytes. The size grows only after it has had this time to read the
-  // size.
+  // A splice reads a page before the size, so a thread that holds an invalidated page could take
+  // its padding for appended bytes. No request shows that it has read the size, so the size grows
+  // only after this delay (journal/mount-kernel-limits.md).
   static constexpr Duration kPaddingGracePeriod = std::chrono::milliseconds(20);
 
   explicit KernelCache(Context& context) : context_(context) {}
 
   // Applies `observed`, or newer attributes, to `node` and to the open nodes of its inode. Retires
-  // `node` if its kernel inode stays outdated.
-  Task<> apply_attributes(NodePointer node, Observation observed);
-  // Like apply_attributes, for a call that uses the kernel's size next. `holds_lock` is false if it
-  // is unknown whether that call has the inode lock. Fails with ESTALE if the size stays wrong.
-  Task<> apply_size(Request& request, NodePointer node, Observation observed, bool holds_lock);
+  // `node` if its kernel inode stays outdated. Returns the applied attributes, which a reply must
+  // use: KernelInode::attributes can already have a size that the kernel still lacks.
+  Task<fs::Attributes> apply_attributes(NodePointer node, Observation observed);
+  // Like apply_attributes, for a call that has the inode lock and uses the kernel's size next.
+  // Fails with ESTALE if that size stays wrong.
+  Task<fs::Attributes> apply_size(Request& request, NodePointer node, Observation observed);
   // Like apply_attributes, for an update under the inode lock. It also sends the reply.
   Task<> reply_under_lock(Request& request, NodePointer node, Observation observed,
                           const LockedReply& reply);
@@ -45,10 +53,10 @@ class KernelCache {
   // it.
   Task<Bytes> read_pages(NodePointer node, uint64_t offset, size_t length);
 
-  AttributesReply make_attributes_reply(Node& node) const;
+  AttributesReply make_attributes_reply(Node& node, const fs::Attributes& attributes) const;
 
  private:
-  Task<> update_nodes(NodePointer node, Observation observed);
+  Task<fs::Attributes> update_nodes(NodePointer node, Observation observed);
   // Updates the other nodes of the inode and waits for their reloads, so that a later write through
   // one of them gets no ESTALE. The caller's request has the inode lock of `node`.
   Task<> reload_other_writers(NodePointer node);

@@ -12,7 +12,7 @@ Task<NodePointer> LookupService::add_node(Name name, Observation observed) {
       node->inode->record_attributes(observed, context_.clock.get_time());
       node->kernel.reset_attributes(node->inode->attributes);
     }
-    const fs::Result<> applied = co_await cache_.apply_attributes(node, observed).capture();
+    const auto applied = co_await cache_.apply_attributes(node, observed).capture();
     if (applied.ok() && !node->is_retired) co_return node;
     references_.drop_lookups(node, 1);
     if (!applied.ok()) co_return applied.error();
@@ -26,7 +26,7 @@ EntryReply LookupService::make_entry_reply(Node& node) const {
       !open_retries_.expects_retry(node.name) && !S_ISLNK(node.inode->attributes.mode);
   const Duration name_timeout = is_cacheable ? context_.options.cache_timeout : Duration::zero();
   if (name_timeout > Duration::zero()) node.is_name_cached = true;
-  return {node.id, cache_.make_attributes_reply(node), name_timeout};
+  return {node.id, cache_.make_attributes_reply(node, node.kernel.attributes), name_timeout};
 }
 
 Task<> LookupService::send_entry(Request& request, Name name, fs::Attributes attributes,

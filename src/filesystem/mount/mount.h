@@ -17,11 +17,10 @@ struct MountOptions {
   // Other mounts may release this one's locks and open files after this long without a heartbeat.
   Duration client_timeout = std::chrono::seconds(10);
   bool allows_other_users = false;
-  // Every descriptor with O_RDONLY reads through the kernel's page cache, which is revalidated
-  // before each call. That allows MAP_SHARED, and saves the transfer when a file is read again. It
-  // is off because such a read can return a part of a concurrent write. Turn it on for files that
-  // are not changed while they are read (journal/mount-without-dirty-pages.md).
-  bool uses_page_cache = false;
+  // A descriptor with O_RDONLY allows MAP_SHARED also if its file has a write permission bit. It is
+  // off because each such descriptor makes all writers of its file fail with ETXTBSY. Turn it on
+  // for files that are not changed while they are open (journal/mount-without-dirty-pages.md).
+  bool allows_shared_mappings = false;
   // Above this number of nodes, the kernel is made to forget those that are not in use.
   size_t max_node_count = size_t{1} << 15;
 };

@@ -115,7 +115,7 @@ Task<> NameService::create_file(Request& request, Name name, uint32_t mode, int 
   const Entry entry = make_entry(std::move(name));
   const fs::CreateOptions options =
       make_create_options(request.get_caller(), entry.directory, mode, 0);
-  const fs::OpenAccess access = get_open_access(open_flags, mode);
+  const fs::OpenAccess access = get_open_access(open_flags);
   std::optional<fs::Attributes> attributes;
   while (!attributes) {
     const Clock::Time start_time = context_.clock.get_time();

@@ -40,13 +40,6 @@ bool serve_helper_close(fuse_req_t request, const fuse_file_info& file) {
   return file.fh == kHelperHandleId;
 }
 
-AttributeUse get_attribute_use(fuse_req_t request, const fuse_file_info* file) {
-  if (file == nullptr) return AttributeUse::kStat;
-  return get_session_data(request).server.files.is_cached(file->fh)
-             ? AttributeUse::kSeekOrCachedRead
-             : AttributeUse::kSeek;
-}
-
 void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
   // Without the first, the kernel turns O_TRUNC into FUSE_SETATTR. init_flags.h replaces the
   // second.
@@ -110,8 +103,11 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     if (is_helper_request(request)) {
       return dispatch(request, &Server::helpers, &HelperService::get_attributes, node, false);
     }
+    if (file != nullptr && get_session_data(request).server.files.is_cached(file->fh)) {
+      return dispatch(request, &Server::files, &FileService::validate_cached_handle, file->fh);
+    }
     dispatch(request, kAttributes, &AttributeService::get_attributes, node,
-             get_attribute_use(request, file));
+             file != nullptr ? AttributeUse::kSeek : AttributeUse::kStat);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int field_mask,
                           fuse_file_info* file) {

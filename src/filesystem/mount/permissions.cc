@@ -27,11 +27,11 @@ uint32_t get_open_mask(int open_flags) {
   return (access_mode != O_WRONLY ? R_OK : 0) | (writes ? W_OK : 0);
 }
 
-fs::OpenAccess get_open_access(int open_flags, uint32_t mode) {
+fs::OpenAccess get_open_access(int open_flags) {
   // This is the kernel's __FMODE_EXEC, among the flags of the open that execve makes.
   constexpr int kExecuteFlag = 0x20;
-  if ((open_flags & kExecuteFlag) != 0) return fs::OpenAccess::kExecute;
-  return (open_flags & O_ACCMODE) == O_RDONLY ? fs::OpenAccess::kRead : fs::get_write_access(mode);
+  if ((open_flags & kExecuteFlag) != 0) return fs::OpenAccess::kDenyWrite;
+  return (open_flags & O_ACCMODE) == O_RDONLY ? fs::OpenAccess::kRead : fs::OpenAccess::kWrite;
 }
 
 fs::UpdateOptions make_content_update_options(const Caller& caller) {

@@ -14,7 +14,7 @@ bool is_owner_or_root(const Caller& caller, const fs::Attributes& attributes);
 bool is_access_certain(const Caller& caller, const fs::Attributes& attributes, uint32_t mask);
 // Returns the mask that an open with `open_flags` needs.
 uint32_t get_open_mask(int open_flags);
-fs::OpenAccess get_open_access(int open_flags, uint32_t mode);
+fs::OpenAccess get_open_access(int open_flags);
 // A change of a file's contents by a user other than root clears its set-id bits.
 fs::UpdateOptions make_content_update_options(const Caller& caller);
 

@@ -182,8 +182,10 @@ void register_mount_command(CLI::App& parent) {
                       "Let other mounts release this one's locks and open files after this long "
                       "without a heartbeat");
   command.add_flag("--allow-other", options->allows_other_users, "Give other users access");
-  command.add_flag("--page-cache", options->uses_page_cache,
-                   "Read through the kernel's page cache, revalidated before each read call");
+  command.add_flag("--page-cache")->description("Has no effect; see --shared-mappings");
+  command.add_flag("--shared-mappings", options->allows_shared_mappings,
+                   "Allow read-only MAP_SHARED of writable files; while a file is open for reading "
+                   "here, its writers get ETXTBSY");
   set_action(command, [=]() -> Status {
     MINITX_RETURN_IF_ERROR(log_to_stderr_in_background());
     if (apply_to_path(options->mount_point, [](int, const char*, int) { return 0; }) != 0 &&

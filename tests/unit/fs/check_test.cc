@@ -205,7 +205,7 @@ TEST_F(CheckTest, FindsDataInARecordedGap) {
 }
 
 TEST_F(CheckTest, FindsAWrongExecutionCount) {
-  run_task(MountInterface(*fs_).open_inode(file_, {.access = OpenAccess::kExecute}));
+  run_task(MountInterface(*fs_).open_inode(file_, {.access = OpenAccess::kDenyWrite}));
   expect_consistent();
   write_field(MINITX_INODE_FIELD(file_, extension), uint64_t{2} << 32);
   expect_problems({kReferenceCountMismatch});

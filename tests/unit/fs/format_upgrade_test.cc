@@ -66,10 +66,10 @@ TEST_F(FormatUpgradeTest, ALeaseOfVersion3IsAHoldAndItsListNoExecutionCount) {
 
   const MountInterface mount = start_mount();
   run_task(mount.write(file_, 0, "x", WriteMode::kOverwrite));
-  run_task(mount.open_inode(file_, {.access = OpenAccess::kExecute}));
+  run_task(mount.open_inode(file_, {.access = OpenAccess::kDenyWrite}));
   cluster_.run_for(kRecoveryTime);
   EXPECT_EQ(get_errno(fs_->write(file_, 0, "y")), ETXTBSY);
-  run_task(mount.close_inode(file_, OpenAccess::kExecute));
+  run_task(mount.close_inode(file_, OpenAccess::kDenyWrite));
   run_task(fs_->write(file_, 0, "y"));
   expect_no_references(2);
 }

@@ -19,19 +19,28 @@ class FileServiceTest : public MountFixture {
   FuseNodeId node_id_ = get_node_id();
 };
 
-TEST_F(FileServiceTest, OnlyAReadOnlyHandleOfAReadOnlyFileIsCached) {
+TEST_F(FileServiceTest, OnlyAHandleOfAReadOnlyFileIsCachedAndDeniesWrites) {
   EXPECT_TRUE(is_direct(O_RDONLY));
-  run_task(fs_->set_attributes(file_, {.permissions = 0444}));
+  run_task(fs_->set_attributes(file_, {.permissions = 0444, .size = 2}));
+  ASSERT_EQ(get_node_id(), node_id_);
   EXPECT_FALSE(is_direct(O_RDONLY));
-  options_.uses_page_cache = true;
-  EXPECT_TRUE(is_direct(O_RDWR));
-  EXPECT_TRUE(is_direct(O_WRONLY));
+  EXPECT_EQ(get_errno(fs_->append(file_, "new")), ETXTBSY);
+  EXPECT_EQ(get_error_number(try_open(node_id_, O_WRONLY)), ETXTBSY);
+}
+
+TEST_F(FileServiceTest, NoHandleIsCachedWhileAnyMountHasAWriter) {
+  options_.allows_shared_mappings = true;
+  const fs::MountInterface other_mount(*fs_);
+  run_task(other_mount.open_inode(file_, {.access = fs::OpenAccess::kWrite}));
+  EXPECT_TRUE(is_direct(O_RDONLY));
+  run_task(other_mount.close_inode(file_, fs::OpenAccess::kWrite));
+  for (const int open_flags : {O_RDWR, O_WRONLY, O_RDONLY}) EXPECT_TRUE(is_direct(open_flags));
 }
 
 TEST_F(FileServiceTest, AWriteAtAStaleEndOfFileFailsOnce) {
   const HandleId handle_id = open_file(node_id_, O_WRONLY);
   run_task(fs_->append(file_, "new"));
-  EXPECT_EQ(write_file(handle_id, 3, "own"), ESTALE);
+  EXPECT_EQ(write_file(handle_id, 3, "own"), EINTR);
   EXPECT_EQ(read_stored_bytes(), "oldnew");
   EXPECT_EQ(kernel_.inodes[node_id_].size, 6);
   EXPECT_EQ(write_file(handle_id, 3, "own"), 0);
@@ -41,7 +50,7 @@ TEST_F(FileServiceTest, AWriteAtAStaleEndOfFileFailsOnce) {
 TEST_F(FileServiceTest, AWriteAtTheEndBeforeATruncationFailsOnce) {
   const HandleId handle_id = open_file(node_id_, O_WRONLY);
   run_task(fs_->truncate(file_, 1));
-  EXPECT_EQ(write_file(handle_id, 3, "own"), ESTALE);
+  EXPECT_EQ(write_file(handle_id, 3, "own"), EINTR);
   EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
   EXPECT_EQ(write_file(handle_id, 3, "own"), 0);
 }
@@ -87,7 +96,7 @@ TEST_F(FileServiceTest, ASeekDuringARaiseKeepsTheOldSizeAsAPossibleOffset) {
   start_getattr(AttributeUse::kStat);
   wait_for_reply(seek);
   ASSERT_EQ(kernel_.inodes[node_id_].size, 4);
-  EXPECT_EQ(write_file(handle_id, 4, "own"), ESTALE);
+  EXPECT_EQ(write_file(handle_id, 4, "own"), EINTR);
 }
 
 TEST_F(FileServiceTest, TheSecondPartOfAPossibleAppendOverwritesNothing) {
@@ -96,16 +105,16 @@ TEST_F(FileServiceTest, TheSecondPartOfAPossibleAppendOverwritesNothing) {
   // The split call keeps the inode lock, so no reload can finish between its parts.
   kernel_.has_inode_lock = true;
   ASSERT_EQ(write_file(handle_id, 3, "1"), 0);
-  EXPECT_EQ(write_file(handle_id, 4, "2"), ESTALE);
+  EXPECT_EQ(write_file(handle_id, 4, "2"), EINTR);
 }
 
 TEST_F(FileServiceTest, TheKernelsTruncationAfterAFailedWriteRemovesNoAppend) {
   const HandleId handle_id = open_file(node_id_, O_WRONLY);
   run_task(fs_->append(file_, "1"));
-  ASSERT_EQ(write_file(handle_id, 3, "own"), ESTALE);
+  ASSERT_EQ(write_file(handle_id, 3, "own"), EINTR);
   run_task(fs_->append(file_, "2"));
   const AttributeUpdate truncation = {.changes = {.size = 4}, .has_handle = true};
-  EXPECT_EQ(set_attributes(node_id_, truncation), ESTALE);
+  EXPECT_EQ(set_attributes(node_id_, truncation), EINTR);
   EXPECT_EQ(read_stored_bytes(), "old12");
   EXPECT_EQ(set_attributes(node_id_, truncation), 0);
   EXPECT_EQ(read_stored_bytes(), "old1");
@@ -115,7 +124,7 @@ TEST_F(FileServiceTest, TheKernelsTruncationAfterAnUnsupportedWriteRemovesNoAppe
   const HandleId handle_id = open_file(node_id_, O_WRONLY);
   run_task(fs_->append(file_, "1"));
   ASSERT_EQ(write_file(handle_id, 9, "own", O_APPEND), EOPNOTSUPP);
-  EXPECT_EQ(set_attributes(node_id_, {.changes = {.size = 3}, .has_handle = true}), ESTALE);
+  EXPECT_EQ(set_attributes(node_id_, {.changes = {.size = 3}, .has_handle = true}), EINTR);
   EXPECT_EQ(read_stored_bytes(), "old1");
 }
 
@@ -160,11 +169,11 @@ TEST_F(FileServiceTest, TheRepetitionOfAnOpenSurvivesASecondRemoval) {
 
 TEST_F(FileServiceTest, AnotherMountsExecutableCannotBeOpenedForWriting) {
   const fs::MountInterface other_mount(*fs_);
-  run_task(other_mount.open_inode(file_, {.access = fs::OpenAccess::kExecute}));
+  run_task(other_mount.open_inode(file_, {.access = fs::OpenAccess::kDenyWrite}));
   EXPECT_EQ(get_error_number(try_open(node_id_, O_WRONLY)), ETXTBSY);
   const Call& call = start_call(server_.files, &FileService::open_file, node_id_, O_WRONLY);
   run_for(100ms);
-  run_task(other_mount.close_inode(file_, fs::OpenAccess::kExecute));
+  run_task(other_mount.close_inode(file_, fs::OpenAccess::kDenyWrite));
   EXPECT_EQ(get_error_number(wait_for_reply(call)), 0);
 }
 

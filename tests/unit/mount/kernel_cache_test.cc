@@ -36,6 +36,19 @@ TEST_F(KernelCacheTest, TheSizeGrowsAGracePeriodAfterThePaddedPageIsDropped) {
   EXPECT_EQ(kernel_.inodes[node_id_].size, 6);
 }
 
+TEST_F(KernelCacheTest, AReplyHasNoSizeThatALaterRequestIsStillRaising) {
+  kernel_.raise_delay = 1s;
+  std::vector<const Call*> calls;
+  for (const char* data : {"1", "2"}) {
+    run_task(fs_->append(file_, data));
+    calls.push_back(&start_call(server_.attributes, &AttributeService::get_attributes, node_id_,
+                                AttributeUse::kStat));
+    run_for(100ms);
+  }
+  EXPECT_EQ(std::get<AttributesReply>(wait_for_reply(*calls[0])).attributes.size, 4);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 4);
+}
+
 TEST_F(KernelCacheTest, ATruncationLowersTheSizeUnderTheLockIfAWriteMayBePending) {
   run_task(fs_->truncate(file_, 2));
   EXPECT_EQ(get_node_id(), node_id_);
@@ -60,9 +73,7 @@ TEST_F(KernelCacheTest, AnUnreachableNodeIsRetired) {
   kernel_.are_nodes_reachable = false;
   run_task(fs_->truncate(file_, 1));
   EXPECT_EQ(std::get<AttributesReply>(get_attributes(node_id_)).attributes.size, 1);
-  for (const AttributeUse use : {AttributeUse::kSeek, AttributeUse::kSeekOrCachedRead}) {
-    EXPECT_EQ(get_error_number(get_attributes(node_id_, use)), ESTALE);
-  }
+  EXPECT_EQ(get_error_number(get_attributes(node_id_, AttributeUse::kSeek)), ESTALE);
   EXPECT_EQ(get_error_number(fill_page(node_id_)), ESTALE);
   EXPECT_EQ(get_error_number(try_open(node_id_, O_RDONLY)), ESTALE);
   EXPECT_NE(get_node_id(), node_id_);
@@ -130,7 +141,7 @@ TEST_F(KernelCacheTest, AShortFillDuringARefusalCausesNoSecondRefusal) {
       start_call(server_.attributes, &AttributeService::set_attributes, node_id_, truncation);
   cluster_.run_for(100ms);
   start_call(server_.files, &FileService::read_file, node_id_, 0, 4096, true);
-  ASSERT_EQ(get_error_number(wait_for_reply(refused)), ESTALE);
+  ASSERT_EQ(get_error_number(wait_for_reply(refused)), EINTR);
   EXPECT_EQ(set_attributes(node_id_, truncation), 0);
 }
 
@@ -188,8 +199,8 @@ TEST_F(KernelCacheTest, AChangeThroughOneNameExpiresTheCachedAttributesOfAnother
   EXPECT_EQ(kernel_.events[0].name, "expire");
 }
 
-TEST_F(KernelCacheTest, AnIdleReadableHandleIsPolled) {
-  open_file(node_id_, O_RDONLY);
+TEST_F(KernelCacheTest, AnIdleHandleIsPolled) {
+  open_file(node_id_, O_WRONLY);
   run_task(fs_->append(file_, "1"));
   run_for(1s);
   EXPECT_EQ(kernel_.inodes[node_id_].size, 4);
