@@ -7,6 +7,8 @@ import time
 import minitx
 import pytest
 from local_cluster import MINITX, wait_until
+from mounts import pause_process
+from pausable_client import PausableClient
 from salvaged_clusters import list_incomplete_nodes, salvage_cluster
 from witness_wait import start_without_peer
 
@@ -105,6 +107,12 @@ def replace_with_old_copy(cluster):
 def start_processes(cluster, *arguments):
     """`up` fails if node 0 does not become available."""
     cluster.run("up", "--timeout", "100ms", *arguments, check=False)
+
+
+def start_processes_without_client(cluster, client_pid):
+    """The paused client misses the manager's poll, so node 0 serves before it sends its proof."""
+    with pause_process(client_pid):
+        cluster.start()
 
 
 def expect_waiting_node(cluster, reason="the data directory is old"):
@@ -219,20 +227,31 @@ def test_salvage_overrides_manager_and_peer_and_fences_the_client(cluster, alloc
     assert read_counter_as_new_client(target, 1) == 1 + WRITE_COUNT
 
 
-def test_client_that_has_seen_more_gets_an_error_and_stops_the_node(cluster, allocate_cluster):
+def test_running_client_keeps_old_disks_from_serving(cluster):
     with connect_without_manager(cluster) as client:
         session = client.create_session()
         increment_counters(session, 0)
         replace_with_old_copy(cluster)
         start_processes(cluster)
+        expect_waiting_node(cluster)
+        expect_recovery_on_current_copy(cluster)
+        assert read_counter(session, 0) == 1 + WRITE_COUNT
+
+
+def test_client_that_has_seen_more_gets_an_error_and_stops_the_node(cluster, allocate_cluster):
+    cluster.stop("--kill", "--manager", 0)
+    with PausableClient(cluster) as client:
+        increment_counters(client, 0)
+        replace_with_old_copy(cluster)
+        start_processes_without_client(cluster, client.pid)
         for transaction in (
             minitx.Minitransaction().read(0, 0, 8),
             minitx.Minitransaction().compare(0, 0, bytes(8)),
             minitx.Minitransaction().add(0, 0, 1).add(1, 0, 1),
         ):
             with pytest.raises(minitx.DataLossError, match="minitx salvage"):
-                client.create_session().execute(transaction, timeout=30)
-        assert read_counter(session, 1) == 1
+                client.execute(transaction, timeout=30)
+        assert read_counter(client, 1) == 1
 
         expect_waiting_node(cluster, "durable updates are lost")
         salvage_old_copy(cluster, allocate_cluster())
@@ -250,7 +269,7 @@ def test_running_command_reports_the_loss(cluster):
         process.stdin.flush()
         wait_until(lambda: cluster.run("read", 0, 68, 4, "--raw").stdout == "two ", "two chunks")
         replace_with_old_copy(cluster)
-        start_processes(cluster)
+        start_processes_without_client(cluster, process.pid)
         _, errors = process.communicate(b"more", timeout=60)
     assert process.returncode == 1 and b"data loss" in errors
 
@@ -260,21 +279,20 @@ def test_client_detects_a_reverted_cluster_that_reuses_a_ballot(
     cluster, allocate_cluster, is_loss_in_first_ballot
 ):
     """Otherwise the copy is taken at the end of the first ballot, so the failure entries match."""
-    with minitx.connect(cluster.cluster_file) as client:
-        session = client.create_session()
+    with PausableClient(cluster) as client:
         if not is_loss_in_first_ballot:
             cluster.stop("--kill")
         copy_directories(cluster, "all", "node-?-?", "manager-?")
         if is_loss_in_first_ballot:
-            increment_counters(session, 0)
+            increment_counters(client, 0)
             cluster.stop("--kill")
         cluster.start()
-        increment_counters(session, 0)
+        increment_counters(client, 0)
         cluster.stop("--kill")
         restore_directories(cluster, "all")
-        start_processes(cluster)
+        start_processes_without_client(cluster, client.pid)
         with pytest.raises(minitx.DataLossError):
-            read_counter(session, 0)
+            read_counter(client, 0)
         expect_waiting_node(cluster, "durable updates are lost")
         salvage_old_copy(cluster, allocate_cluster())
 
@@ -313,13 +331,12 @@ def test_peer_exposes_old_disks_to_a_manager_without_state(cluster):
 def test_client_that_has_only_failed_a_compare_gets_an_error(cluster):
     with connect_without_manager(cluster) as writer:
         increment_counters(writer.create_session(), 0)
-    with minitx.connect(cluster.cluster_file) as client:
-        session = client.create_session()
-        assert not session.execute(minitx.Minitransaction().compare(0, 0, bytes(8))).committed
+    with PausableClient(cluster) as client:
+        assert not client.execute(minitx.Minitransaction().compare(0, 0, bytes(8))).committed
         replace_with_old_copy(cluster)
-        start_processes(cluster)
+        start_processes_without_client(cluster, client.pid)
         with pytest.raises(minitx.DataLossError):
-            read_counter(session, 0)
+            read_counter(client, 0)
 
 
 def test_salvaged_cluster_outlasts_the_loss_of_the_manager_state(cluster, allocate_cluster):

@@ -1,4 +1,4 @@
-// Timing of the manager. No value affects safety.
+// Timing of the manager. No value affects safety unless disks are reverted.
 #pragma once
 
 #include "env/scheduler.h"
@@ -18,6 +18,13 @@ struct ManagerOptions {
   Duration election_grace_period = 20ms;
   // Limits the wait for all replicas' answers to a Poll.
   Duration poll_timeout = 300ms;
+  // A restart from disks waits for the clients, whose proofs may expose old disks. Once the leader
+  // has its first replica, it waits until no client has resubscribed for client_reconnect_timeout.
+  // A poll that lacks replies ends client_reply_timeout after the last proof. Each of the two waits
+  // lasts at most max_client_wait.
+  Duration client_reconnect_timeout = 400ms;
+  Duration client_reply_timeout = 500ms;
+  Duration max_client_wait = 5s;
   // A restarted node waits for absent servers that may know that its disks are old. After this
   // time, which covers a restart of that server, its status asks for an operator.
   Duration absent_peer_timeout = 2s;

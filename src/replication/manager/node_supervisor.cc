@@ -232,6 +232,8 @@ void NodeSupervisor::run_election_step() {
       return start_election();
     case RecoveryStep::kPollWitnesses:
       return poll_witnesses(evidence.entry_ballot);
+    case RecoveryStep::kPollClients:
+      return witnesses_.get_client_poller().poll_node(node_id_, [this] { run_election_step(); });
     case RecoveryStep::kAwaitGracePeriod:
       return await_grace_period();
     case RecoveryStep::kAppendFailureEntry:

@@ -127,7 +127,8 @@ RecoveryEvidence NodeSupervisor::collect_evidence(
     const uint64_t poll_id = witnesses_.get_first_poll_id(node_id_);
     evidence.election = {open->suspect_index, poll_id, witnesses_.has_poll_ended(poll_id),
                          open->grace_start_time &&
-                             scheduler_.get_time() >= get_grace_deadline(*open->grace_start_time)};
+                             scheduler_.get_time() >= get_grace_deadline(*open->grace_start_time),
+                         witnesses_.get_client_poller().get_state(node_id_)};
   }
   return evidence;
 }

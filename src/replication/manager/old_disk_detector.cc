@@ -19,12 +19,22 @@ void OldDiskDetector::add_node(NodeId node_id) {
   const BallotRecord& record = keeper_.get_stored_state().ballots[node_id];
   node.watermark_lsns = record.copies.watermark_lsns;
   node.finished_ballot = record.copies.finished_ballot;
-  raise_persisted_lsn(node_id, record.persisted_lsn);
+  raise_proven_lsn(node_id, record.persisted_lsn);
 }
 
 void OldDiskDetector::raise_persisted_lsn(NodeId node_id, Lsn lsn) {
+  if (get_lsn_index(lsn) != 0) raise_proven_lsn(node_id, lsn);
+}
+
+Ballot OldDiskDetector::get_entry_ballot(NodeId node_id) const {
+  const FailureEntry* entry = get_failure_log().find_latest_entry(node_id);
+  return entry == nullptr ? 0 : entry->ballot;
+}
+
+void OldDiskDetector::raise_proven_lsn(NodeId node_id, Lsn lsn) {
+  if (get_lsn_index(lsn) == 0 && get_lsn_ballot(lsn) <= get_entry_ballot(node_id)) return;
   Lsn& known_lsn = nodes_[node_id].persisted_lsn;
-  if (get_lsn_index(lsn) == 0 || lsn == known_lsn || has_confirmed_loss(node_id)) return;
+  if (lsn == known_lsn || has_confirmed_loss(node_id)) return;
   if (is_data_loss(get_failure_log(), node_id, lsn)) {
     spdlog::error("durable updates are lost: node_id={} persisted_lsn={:#x}", node_id, lsn);
   } else if (get_failure_log().is_lost(node_id, lsn) ||
@@ -140,10 +150,26 @@ bool OldDiskDetector::has_unknown_term(const DataLossClaim& claim) const {
   return is_log_complete;
 }
 
+bool OldDiskDetector::has_valid_proof(const DataLossClaim& claim) {
+  return prover_ && claim.persistence_proof ==
+                        prover_->compute_proof(claim.node_id, claim.persisted_lsn, claim.term_id);
+}
+
+void OldDiskDetector::raise_proven_lsns(std::span<const DataLossClaim> proofs) {
+  for (const DataLossClaim& proof : proofs) {
+    // The client itself compares a proof of an earlier ballot with the failure entries.
+    if (proof.node_id >= nodes_.size() ||
+        get_lsn_ballot(proof.persisted_lsn) < get_entry_ballot(proof.node_id) ||
+        proof.persisted_lsn <= get_persisted_lsn(proof.node_id) || !has_valid_proof(proof)) {
+      continue;
+    }
+    raise_proven_lsn(proof.node_id, proof.persisted_lsn);
+    store_persisted_lsn(proof.node_id);
+  }
+}
+
 bool OldDiskDetector::verify_claim(const DataLossClaim& claim) {
-  const bool is_proven =
-      prover_ && claim.persistence_proof ==
-                     prover_->compute_proof(claim.node_id, claim.persisted_lsn, claim.term_id);
+  const bool is_proven = has_valid_proof(claim);
   if (is_proven) proven_node_count_ = std::max(proven_node_count_, size_t{claim.node_id} + 1);
   if (claim.node_id >= nodes_.size()) return is_proven;
   if (is_proven && !has_confirmed_loss(claim.node_id)) {

@@ -18,7 +18,7 @@ namespace minitx {
 // has such a record, so every election and every later failure entry lacks it.
 inline constexpr uint64_t kRevertedBallotIndex = kMaxLsnIndex - 1;
 
-// Precondition of all methods but verify_claim: `node_id` was passed to add_node.
+// Precondition of each `node_id` parameter: it was passed to add_node.
 class OldDiskDetector {
  public:
   // The references must outlive the detector.
@@ -50,7 +50,7 @@ class OldDiskDetector {
   // The node's log lacks records of `ballot` whose LSNs it may have used again. Stops the node.
   void record_reverted_ballot(NodeId node_id, Ballot ballot);
 
-  // Returns the highest persisted data record that no failure entry has lost, or 0.
+  // Returns the highest persisted record that no failure entry has lost, or 0.
   Lsn get_persisted_lsn(NodeId node_id) const;
   Lsn get_watermark(NodeId node_id, size_t replica_index) const;
   Ballot get_finished_ballot(NodeId node_id) const { return nodes_[node_id].finished_ballot; }
@@ -59,6 +59,8 @@ class OldDiskDetector {
   // Describes the proof that the node has served without a durable update.
   std::optional<std::string> describe_data_loss(NodeId node_id) const;
 
+  // Counts the valid ones of a client's `proofs` as persisted LSNs, and stores them at once.
+  void raise_proven_lsns(std::span<const DataLossClaim> proofs);
   // Polls the replicas, once per node and ballot. Returns false if the node id is unknown and the
   // proof is invalid.
   bool verify_claim(const DataLossClaim& claim);
@@ -70,7 +72,8 @@ class OldDiskDetector {
 
  private:
   struct NodeEvidence {
-    // Never starts a ballot. A lost LSN stays, unless a forced recovery of 0.4.0 has accepted it.
+    // Starts a ballot only if a client has proven one that had no failure entry here. A lost LSN
+    // stays, unless a forced recovery of 0.4.0 has accepted it.
     Lsn persisted_lsn = 0;
     std::vector<Lsn> watermark_lsns;
     Ballot finished_ballot = 0;
@@ -80,6 +83,10 @@ class OldDiskDetector {
   };
 
   const FailureLog& get_failure_log() const { return keeper_.get_state().failure_log; }
+  Ballot get_entry_ballot(NodeId node_id) const;
+  // Like raise_persisted_lsn, but also takes the start of a ballot above get_entry_ballot.
+  void raise_proven_lsn(NodeId node_id, Lsn lsn);
+  bool has_valid_proof(const DataLossClaim& claim);
   void schedule_store();
   // Returns whether the node's history lacks the term that `claim` names.
   bool has_unknown_term(const DataLossClaim& claim) const;

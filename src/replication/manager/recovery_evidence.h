@@ -42,6 +42,8 @@ struct WitnessNode {
   bool is_state_confirmed = false;
 };
 
+enum class PollState : uint8_t { kNotRequested, kQueued, kRunning, kEnded };
+
 // The progress of an election whose ballot is stored, and whose winner is not chosen.
 struct ElectionEvidence {
   // The primary that the followers reported while it still claimed the role.
@@ -50,6 +52,7 @@ struct ElectionEvidence {
   uint64_t first_poll_id = 0;
   bool has_first_poll_ended = false;
   bool has_grace_period_ended = false;
+  PollState client_poll_state = PollState::kNotRequested;
 };
 
 // The pointers and views are valid until the manager handles its next event.
@@ -68,7 +71,8 @@ struct RecoveryEvidence {
   // from a replica, which could be a deposed primary, and have not lost their state since.
   bool has_issued_latest_ballots = false;
 
-  // The highest data record that some server has seen as persisted.
+  // The highest data record that a witness has seen as persisted, or the record that starts a
+  // ballot above entry_ballot.
   Lsn persisted_lsn = 0;
   // The primary of entry_ballot has reported persisted_lsn after it stopped serving.
   bool is_persisted_lsn_final = false;

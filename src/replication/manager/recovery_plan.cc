@@ -62,7 +62,8 @@ Wait explain_missing_quorum(const RecoveryEvidence& evidence, const CopyStates& 
 
 // Returns why the log of `report` must not serve (S14).
 std::optional<Wait> check_log(const RecoveryEvidence& evidence, const Report& report) {
-  if (report.end_lsn < evidence.persisted_lsn) {
+  const bool starts_ballot = get_lsn_index(evidence.persisted_lsn) == 0;
+  if ((starts_ballot ? report.status.last_lsn : report.end_lsn) < evidence.persisted_lsn) {
     return Wait{WaitKind::kOldCopies,
                 fmt::format("the data directory is old and lacks durable updates: end_lsn={:#x} "
                             "persisted_lsn={:#x}",
@@ -192,6 +193,13 @@ RecoveryPlan continue_election(const RecoveryEvidence& evidence, const ElectionE
                   election.first_poll_id == 0 ? RecoveryStep::kPollWitnesses : RecoveryStep::kNone};
     }
     if (auto wait = check_witnesses(evidence, copies, quorum)) return *std::move(wait);
+  }
+  if (election.client_poll_state != PollState::kEnded &&
+      needs_client_poll(evidence, copies, quorum)) {
+    return Wait{WaitKind::kElection,
+                "the manager is asking the clients whether the data directory is old",
+                election.client_poll_state == PollState::kNotRequested ? RecoveryStep::kPollClients
+                                                                       : RecoveryStep::kNone};
   }
   if (is_answer_expected && !election.has_grace_period_ended) {
     return await_election(RecoveryStep::kAwaitGracePeriod);

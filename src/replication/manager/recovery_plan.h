@@ -17,6 +17,7 @@ enum class RecoveryStep : uint8_t {
   // Starts an election that cannot end, because its ballot stops a primary that must not serve.
   kFencePrimary,
   kPollWitnesses,
+  kPollClients,
   kAwaitGracePeriod,
   kAppendFailureEntry,
 };

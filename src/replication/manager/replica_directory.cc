@@ -19,7 +19,7 @@ ReplicaDirectory::Session::Session(ReplicaDirectory& directory, SessionId id)
           [&directory, id](ByteView message) {
             directory.sessions_.at(id).last_message_time = directory.scheduler_.get_time();
             return dispatch_message<Report, PollReply, DataLossReport, Registration, FailureEntries,
-                                    ReplicaState, MembershipSynced>(
+                                    ReplicaState, MembershipSynced, DataLossClaim, ProofReply>(
                 message,
                 [&](const auto& decoded) { return directory.handle_message(id, decoded); });
           },
@@ -33,7 +33,7 @@ ReplicaDirectory::ReplicaDirectory(const ManagerOptions& options, Scheduler& sch
       keeper_(keeper),
       observer_(observer),
       inherited_node_count_(keeper.get_state().membership.nodes.size()),
-      witnesses_(scheduler, keeper,
+      witnesses_(options, scheduler, keeper,
                  [this](NodeId node_id, Task on_done) {
                    return poll_persisted_lsn(node_id, std::move(on_done));
                  }),
@@ -316,6 +316,8 @@ void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
   NodeSupervisor& supervisor = supervisors_[session.hello.node_id];
   supervisor.attach_replica(replica_index, session.channel);
   supervisor.handle_report(replica_index, *std::exchange(session.report, std::nullopt));
+  session.poll_peer_id = get_client_poller().add_peer(session.channel);
+  if (attached_sessions_.size() == 1) get_client_poller().start_reconnection_period();
 }
 
 bool ReplicaDirectory::is_planned(const Session& session) const {
@@ -342,6 +344,7 @@ void ReplicaDirectory::close_session(SessionId id) {
   const bool is_member =
       replica_index &&
       supervisors_[node_id].find_replica(sessions_.at(id).registration->address) == replica_index;
+  get_client_poller().remove_peer(sessions_.at(id).poll_peer_id);
   sessions_.erase(id);
   if (replica_index) {
     attached_sessions_.erase({node_id, *replica_index});
@@ -424,6 +427,18 @@ bool ReplicaDirectory::raise_persisted_lsns(std::span<const KnownLsn> known_lsns
 
 bool ReplicaDirectory::handle_message(SessionId /*id*/, const DataLossReport& report) {
   return raise_persisted_lsns(report.known_lsns);
+}
+
+bool ReplicaDirectory::handle_message(SessionId /*id*/, const DataLossClaim& claim) {
+  // A malformed claim is not the replica's fault.
+  detector_.verify_claim(claim);
+  return true;
+}
+
+bool ReplicaDirectory::handle_message(SessionId id, const ProofReply& reply) {
+  detector_.raise_proven_lsns(reply.proofs);
+  get_client_poller().record_reply(sessions_.at(id).poll_peer_id, reply);
+  return true;
 }
 
 bool ReplicaDirectory::handle_message(SessionId id, const PollReply& reply) {

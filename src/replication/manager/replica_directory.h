@@ -60,6 +60,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // Fails with kUnavailable, after merging the rest, if a node is not in the stored membership.
   Status merge_evidence(const StoreEvidence& evidence);
   OldDiskDetector& get_old_disk_detector() { return detector_; }
+  ClientPoller& get_client_poller() { return witnesses_.get_client_poller(); }
 
  private:
   using SessionId = uint64_t;
@@ -75,6 +76,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
     std::optional<Report> report;
     // Set once the session is attached to its node's supervisor.
     std::optional<size_t> replica_index;
+    ClientPoller::PeerId poll_peer_id = 0;
     TimePoint last_message_time;
     // The persisted LSN in the replica's first report that it is stopping.
     std::optional<Lsn> stop_lsn;
@@ -87,6 +89,9 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool handle_message(SessionId id, const MembershipSynced& synced);
   bool handle_message(SessionId id, const PollReply& reply);
   bool handle_message(SessionId id, const DataLossReport& report);
+  // A replica relays these two from its clients.
+  bool handle_message(SessionId id, const DataLossClaim& claim);
+  bool handle_message(SessionId id, const ProofReply& reply);
   // Returns false if a node id is invalid.
   bool raise_persisted_lsns(std::span<const KnownLsn> known_lsns);
   bool handle_message(SessionId id, const FailureEntries& entries);

@@ -22,14 +22,29 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
     if (const auto claim = decode_message<DataLossClaim>(message)) {
       return detector_.verify_claim(*claim);
     }
+    if (const auto reply = decode_message<ProofReply>(message)) {
+      detector_.raise_proven_lsns(reply->proofs);
+      poller_.record_reply(subscriber->poll_peer_id, *reply);
+      return true;
+    }
+    if (decode_message<WitnessHeartbeat>(message)) {
+      subscriber->channel->send(WitnessHeartbeat{});
+      return true;
+    }
     if (!decode_message<SubscriptionProbe>(message)) return false;
     subscriber->channel->send(SubscriptionProbe{});
     subscriber->probe_time = scheduler_.get_time();
     subscribers_.splice(subscribers_.end(), subscribers_, subscriber);
     return true;
   };
-  const auto on_close = [this, subscriber] { subscribers_.erase(subscriber); };
+  const auto on_close = [this, subscriber] {
+    poller_.remove_peer(subscriber->poll_peer_id);
+    subscribers_.erase(subscriber);
+  };
   subscriber->channel.emplace(on_message, on_close).adopt(std::move(connection));
+  // A command has no proofs, and a client without a failure entry has only just started.
+  if (hello.sender_id != 0) subscriber->poll_peer_id = poller_.add_peer(*subscriber->channel);
+  if (hello.failure_log.epoch != 0) poller_.extend_reconnection_period();
 }
 
 void SubscriberSet::broadcast_message(ByteView message) {

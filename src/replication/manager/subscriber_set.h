@@ -13,8 +13,8 @@ namespace minitx {
 class SubscriberSet {
  public:
   // The references must outlive the set.
-  SubscriberSet(Scheduler& scheduler, OldDiskDetector& detector)
-      : scheduler_(scheduler), detector_(detector) {}
+  SubscriberSet(Scheduler& scheduler, OldDiskDetector& detector, ClientPoller& poller)
+      : scheduler_(scheduler), detector_(detector), poller_(poller) {}
 
   // Sends the part of `state` that the subscriber lacks.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
@@ -26,11 +26,13 @@ class SubscriberSet {
  private:
   struct Subscriber {
     std::optional<MessageChannel> channel;
+    ClientPoller::PeerId poll_peer_id = 0;
     TimePoint probe_time = TimePoint::min();
   };
 
   Scheduler& scheduler_;
   OldDiskDetector& detector_;
+  ClientPoller& poller_;
   std::list<Subscriber> subscribers_;  // Sorted by probe_time.
 };
 

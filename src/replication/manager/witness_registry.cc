@@ -14,9 +14,12 @@ constexpr Duration kProgressDelay = 10ms;
 
 }  // namespace
 
-WitnessRegistry::WitnessRegistry(Scheduler& scheduler, const StateKeeper& keeper,
-                                 PollFunction poll_replicas)
-    : keeper_(keeper), poll_replicas_(std::move(poll_replicas)), progress_timer_(scheduler) {}
+WitnessRegistry::WitnessRegistry(const ManagerOptions& options, Scheduler& scheduler,
+                                 const StateKeeper& keeper, PollFunction poll_replicas)
+    : keeper_(keeper),
+      poll_replicas_(std::move(poll_replicas)),
+      progress_timer_(scheduler),
+      client_poller_(options, scheduler) {}
 
 void WitnessRegistry::set_managers(Consensus* consensus, const ClusterConfig& config) {
   consensus_ = consensus;
@@ -108,6 +111,11 @@ void WitnessRegistry::request_poll(NodeId node_id) {
 
 void WitnessRegistry::poll_persisted_lsns(NodeId node_id, std::function<void()> on_progress) {
   inquiries_[node_id] = {start_poll(node_id), std::move(on_progress)};
+}
+
+void WitnessRegistry::stop_polling(NodeId node_id) {
+  inquiries_.erase(node_id);
+  client_poller_.forget_node(node_id);
 }
 
 uint64_t WitnessRegistry::start_poll(NodeId node_id) {

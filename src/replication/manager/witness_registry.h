@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "manager/client_poller.h"
 #include "manager/consensus.h"
 #include "manager/recovery_evidence.h"
 #include "manager/state_keeper.h"
@@ -21,7 +22,8 @@ class WitnessRegistry {
   using PollFunction = absl::AnyInvocable<uint64_t(NodeId, Task)>;
 
   // The references must outlive the registry.
-  WitnessRegistry(Scheduler& scheduler, const StateKeeper& keeper, PollFunction poll_replicas);
+  WitnessRegistry(const ManagerOptions& options, Scheduler& scheduler, const StateKeeper& keeper,
+                  PollFunction poll_replicas);
 
   // `consensus` is null with etcd. Otherwise it must outlive the registry.
   void set_managers(Consensus* consensus, const ClusterConfig& config);
@@ -51,11 +53,14 @@ class WitnessRegistry {
   // Asks every replica that is or becomes connected, until stop_polling. Runs `on_progress` after
   // new answers, and after the end of each poll.
   void poll_persisted_lsns(NodeId node_id, std::function<void()> on_progress);
-  void stop_polling(NodeId node_id) { inquiries_.erase(node_id); }
+  // Also discards the poll of the clients.
+  void stop_polling(NodeId node_id);
   std::vector<NodeId> list_polled_nodes() const;
   // Returns the id of the poll that poll_persisted_lsns has requested, or 0 after stop_polling.
   uint64_t get_first_poll_id(NodeId node_id) const;
   bool has_poll_ended(uint64_t poll_id) const;
+
+  ClientPoller& get_client_poller() { return client_poller_; }
 
   // A waiver lists the servers that the elections of one node count as destroyed. It is not stored.
   void grant_waiver(NodeId node_id, AddressSet destroyed_addresses);
@@ -89,6 +94,7 @@ class WitnessRegistry {
   // The addresses of the replacements that have not connected yet.
   AddressSet replacement_addresses_;
   Timer progress_timer_;
+  ClientPoller client_poller_;
 };
 
 }  // namespace minitx

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/safety_rules.h"
 #include "control/quorum.h"
 
 namespace minitx {
@@ -102,6 +103,16 @@ std::vector<AbsentWitness> list_absent_witnesses(const RecoveryEvidence& evidenc
     if (witnesses.size() == max_count) break;
   }
   return witnesses;
+}
+
+bool needs_client_poll(const RecoveryEvidence& evidence, const CopyStates& copies,
+                       QuorumKind quorum) {
+  if (quorum == QuorumKind::kVoters || !is_rule_enabled(SafetyRule::kClientConsultation)) {
+    return false;
+  }
+  return evidence.entry_ballot == 0
+             ? evidence.is_inherited
+             : choose_witness_set(evidence, copies, quorum) != WitnessSet::kNone;
 }
 
 }  // namespace minitx

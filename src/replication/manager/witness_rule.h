@@ -24,4 +24,8 @@ std::vector<AbsentWitness> list_absent_witnesses(const RecoveryEvidence& evidenc
                                                  const CopyStates& copies, QuorumKind quorum,
                                                  size_t max_count);
 
+// Returns whether the election must ask the clients for their proofs before it promotes a copy.
+bool needs_client_poll(const RecoveryEvidence& evidence, const CopyStates& copies,
+                       QuorumKind quorum);
+
 }  // namespace minitx

@@ -181,6 +181,9 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
     }
     return send_message(*connection, ManagerAddresses{manager_.get_addresses()});
   }
+  if (hello.purpose == ConnectionPurpose::kWitness) {
+    return proof_relay_.accept_connection(std::move(connection), hello);
+  }
   if (hello.purpose == ConnectionPurpose::kBallotCheck && hello.node_id == node_id_) {
     return ballot_responder_.accept_connection(std::move(connection));
   }

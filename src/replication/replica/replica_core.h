@@ -19,6 +19,7 @@
 #include "replica/membership_file.h"
 #include "replica/preconnected_network.h"
 #include "replica/primary.h"
+#include "replica/proof_relay.h"
 
 namespace minitx {
 
@@ -100,6 +101,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool handle_message(const CatchUpProgress& progress);
   bool handle_message(const FailureEntries& entries);
   bool handle_message(const Poll& poll);
+  bool handle_message(const ProofRequest& request);
   bool handle_message(const GetReplicaState& request);
   bool handle_message(const Refusal& refusal);
   // Extends failure_log_ by the copy in the replicated state.
@@ -173,6 +175,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool has_reported_end_lsn_ = false;
   std::unique_ptr<Participant> participant_;
   ManagerLink manager_;
+  ProofRelay proof_relay_{manager_, failure_log_};
   HelloAcceptor acceptor_;
   BallotResponder ballot_responder_{[this] {
     return BallotReply{follower_.is_voter() && !primary_ ? ballot_ : 0,

@@ -69,8 +69,8 @@ void ReplicaCore::send_new_failure_entries(MessageChannel& channel) {
 bool ReplicaCore::handle_manager_message(ByteView message) {
   return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, HandOver, Membership,
                           ExitPermission, CatchUpProgress, GetReplicaState, GetReplicaMembership,
-                          Refusal>(message,
-                                   [this](const auto& decoded) { return handle_message(decoded); });
+                          ProofRequest, Refusal>(
+      message, [this](const auto& decoded) { return handle_message(decoded); });
 }
 
 bool ReplicaCore::handle_message(const CurrentBallot& current) {
@@ -159,6 +159,11 @@ void ReplicaCore::report_data_losses() {
     }
   }
   if (!report.known_lsns.empty()) manager_.get_channel().send(report);
+}
+
+bool ReplicaCore::handle_message(const ProofRequest& request) {
+  proof_relay_.handle_request(request);
+  return true;
 }
 
 bool ReplicaCore::handle_message(const Poll& poll) {

@@ -123,6 +123,20 @@ void Coordinator::claim_data_losses() {
   }
 }
 
+ProofReply Coordinator::answer_proof_request(const ProofRequest& request) {
+  claim_data_losses();
+  ProofReply reply{request.poll_id};
+  for (const NodeId node_id : request.node_ids) {
+    const FailureEntry* entry = durability_.get_failure_log().find_latest_entry(node_id);
+    if (entry == nullptr || node_id >= get_nodes().size()) continue;
+    const DataLossClaim& proof = links_.get_link(node_id).get_proven_lsn();
+    // The record that starts a ballot proves only the data records before it.
+    const bool proves_data = get_lsn_index(proof.persisted_lsn) != 0 || entry->end_lsn != 0;
+    if (proof.persisted_lsn != 0 && proves_data) reply.proofs.push_back(proof);
+  }
+  return reply;
+}
+
 void Coordinator::handle_subscription_failure(const Status& reason) {
   subscription_error_ = reason;
   if (!is_connected_ && is_permanent_failure(reason)) finish_connecting(reason);

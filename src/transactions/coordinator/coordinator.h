@@ -67,8 +67,9 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   Status merge_membership(Membership&& membership) override;
   void handle_server_answer(bool is_manager) override;
   void handle_subscription_failure(const Status& reason) override;
+  ProofReply answer_proof_request(const ProofRequest& request) override;
+  void claim_data_losses() override;
   void finish_connecting(const Status& status);
-  void claim_data_losses();
 
   SessionState* find_session(SessionId session_id) const;
   Transaction& create_transaction(const Minitransaction& minitransaction);

@@ -43,7 +43,8 @@ ManagerSubscription::ManagerSubscription(const ClusterConfig& config, const Memb
       timer_(scheduler),
       watcher_(config.cluster_id, WatcherKind::kClient, scheduler, network,
                [this](size_t index) { follow_leader(index); }),
-      inquiry_(config.cluster_id, membership, failure_log, scheduler, network, *this) {
+      inquiry_(config.cluster_id, membership, failure_log, scheduler, network, *this),
+      witness_link_(config.cluster_id, membership, failure_log, scheduler, network, observer) {
   update_addresses({});
 }
 
@@ -58,13 +59,23 @@ void ManagerSubscription::handle_manager_answer() {
   is_leader_announced_ = false;
   timer_.cancel();
   inquiry_.cancel_inquiry();
+  witness_link_.stop();
+  schedule_heartbeat();
   min_inquiry_time_ = TimePoint::min();
   reload_timer_.cancel();
   failure_count_ = timeout_count_ = 0;
   observer_.handle_server_answer(true);
 }
 
+void ManagerSubscription::schedule_heartbeat() {
+  heartbeat_timer_.start_after(kWitnessHeartbeatInterval, [this] {
+    send_message(*connection_, WitnessHeartbeat{});
+    heartbeat_timer_.start_after(kWitnessHeartbeatInterval, [this] { probe_manager(); });
+  });
+}
+
 void ManagerSubscription::open_connection() {
+  heartbeat_timer_.cancel();
   is_leader_announced_ = false;
   connection_ = network_.connect(addresses_[manager_index_], *this);
   send_message(*connection_, Hello{.cluster_id = cluster_id_,
@@ -116,6 +127,10 @@ void ManagerSubscription::handle_message(ByteView message) {
   } else if (decode_message<SubscriptionProbe>(message) ||
              decode_message<MembershipUnchanged>(message)) {
     handle_manager_answer();
+  } else if (decode_message<WitnessHeartbeat>(message)) {
+    schedule_heartbeat();
+  } else if (const auto request = decode_message<ProofRequest>(message)) {
+    send_message(*connection_, observer_.answer_proof_request(*request));
   } else if (auto list = decode_message<ManagerAddresses>(message)) {
     const std::string current_address = addresses_[manager_index_];
     if (std::ranges::count(list->addresses, current_address) == 0) return;
@@ -134,6 +149,8 @@ void ManagerSubscription::handle_close(const Status& reason) {
   const Status error = make_error(reason.code(), "manager address={}: {}",
                                   addresses_[manager_index_], reason.message());
   connection_.reset();
+  heartbeat_timer_.cancel();
+  witness_link_.start();
   manager_index_ = (manager_index_ + 1) % addresses_.size();
   timer_.start_after(
       draw_backoff(scheduler_, kInitialBackoff, failure_count_++ / addresses_.size(), kMaxBackoff),
@@ -164,6 +181,7 @@ void ManagerSubscription::report_failure(const Status& reason) {
 void ManagerSubscription::handle_manager_addresses(std::vector<std::string> addresses) {
   min_inquiry_time_ = scheduler_.get_time() + kMinInquiryInterval;
   reload_timer_.cancel();
+  witness_link_.start();
   update_addresses(std::move(addresses));
   observer_.handle_server_answer(false);
 }

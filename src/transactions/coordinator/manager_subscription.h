@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/replica_inquiry.h"
+#include "coordinator/witness_link.h"
 #include "env/scheduler.h"
 #include "protocol/data_loss.h"
 #include "protocol/handshake.h"
@@ -18,13 +19,12 @@ namespace minitx {
 using ClusterFileLoader = std::function<StatusOr<ClusterConfig>()>;
 
 // Tries the managers in turn, with backoff, until one answers. Commits never wait for it.
-// Meanwhile it asks the replicas for the membership, and for the addresses of moved managers.
+// Meanwhile it asks the replicas for the membership, and for the addresses of moved managers, and
+// keeps a WitnessLink.
 class ManagerSubscription final : private ConnectionHandler, private ReplicaInquiry::Observer {
  public:
-  class Observer {
+  class Observer : public WitnessLink::Observer {
    public:
-    virtual ~Observer() = default;
-    virtual Status merge_failure_entries(const FailureEntries& message) = 0;
     // Fails if `membership` is malformed.
     virtual Status merge_membership(Membership&& membership) = 0;
     // The server has no newer membership than the merged one. Only a manager's is certainly
@@ -48,9 +48,10 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   // Asks to get the next failure entry before the subscribers that start to wait later. Without a
   // manager, asks a replica for it.
   void announce_wait();
-  // Does nothing between two connections, so repeat it after Observer::handle_current_membership.
+  // Does nothing between two connections, so repeat it after Observer::handle_server_answer.
   void send_claim(const DataLossClaim& claim) {
     if (connection_) send_message(*connection_, claim);
+    witness_link_.send_claim(claim);
   }
 
  private:
@@ -60,6 +61,7 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   void follow_leader(size_t index);
   void handle_manager_answer();
   void start_answer_timer();
+  void schedule_heartbeat();
   void handle_message(ByteView message) override;
   void handle_close(const Status& reason) override;
   Status merge_failure_entries(const FailureEntries& message) override {
@@ -100,6 +102,9 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   std::set<std::string> refusing_hosts_;
   LeaderWatcher watcher_;
   ReplicaInquiry inquiry_;
+  WitnessLink witness_link_;
+  // Sends the next WitnessHeartbeat, or awaits its answer.
+  Timer heartbeat_timer_{scheduler_};
   // Until this time, a failure of the subscription starts no inquiry.
   TimePoint min_inquiry_time_ = TimePoint::min();
   ClusterFileLoader load_cluster_file_;

@@ -31,7 +31,7 @@ Report make_report(char letter) {
           .end_lsn = lsn};
 }
 
-// Node 0 in an election whose poll has ended. Its replicas have the addresses "0", "1", ..., and
+// Node 0 in an election whose polls have ended. Its replicas have the addresses "0", "1", ..., and
 // the replicas of node 1, the witness, "w0", "w1", ...
 struct Scenario {
   Scenario(std::string_view replica_letters, std::string_view witness_letters) : witnesses(2) {
@@ -54,13 +54,14 @@ struct Scenario {
 
   std::vector<Report> reports;
   std::vector<WitnessNode> witnesses;
-  RecoveryEvidence evidence{.ballot = kOpenBallot,
-                            .entry_ballot = kEntryBallot,
-                            .entry_primary_address = "0",
-                            .has_issued_latest_ballots = true,
-                            .persisted_lsn = kPersistedLsn,
-                            .is_inherited = true,
-                            .election = ElectionEvidence{std::nullopt, 1, true}};
+  RecoveryEvidence evidence{
+      .ballot = kOpenBallot,
+      .entry_ballot = kEntryBallot,
+      .entry_primary_address = "0",
+      .has_issued_latest_ballots = true,
+      .persisted_lsn = kPersistedLsn,
+      .is_inherited = true,
+      .election = ElectionEvidence{std::nullopt, 1, true, false, PollState::kEnded}};
 };
 
 using Edit = std::function<void(Scenario&)>;
@@ -79,7 +80,8 @@ std::string describe_plan(const RecoveryEvidence& evidence) {
   }
   const Wait* wait = std::get_if<Wait>(&plan);
   if (wait == nullptr) return "serve";
-  constexpr std::array kStepNames = {"", " start", " fence", " poll", " grace", " append"};
+  constexpr std::array kStepNames = {"",         " start", " fence", " poll",
+                                     " clients", " grace", " append"};
   return std::string(get_wait_kind_name(wait->kind)) + kStepNames[static_cast<size_t>(wait->step)];
 }
 
@@ -260,6 +262,27 @@ TEST(RecoveryPlanTest, SoleSurvivorNeedsAProofThatItIsComplete) {
        {"v--", "absent_witness", {destroy_all}, "rr-"},
        {"v--", "old_copies", {destroy_all, witness_later_record}},
        {"-r-", "promote 1", {destroy_all, set_flag(&RecoveryEvidence::is_persisted_lsn_final)}}});
+}
+
+TEST(RecoveryPlanTest, OnlyARestartAsksTheClients) {
+  const auto set_poll_state = [](PollState state) -> Edit {
+    return [=](Scenario& scenario) { scenario.evidence.election->client_poll_state = state; };
+  };
+  const Edit forget_clients = set_poll_state(PollState::kNotRequested);
+  const Edit prove_later_ballot = [](Scenario& scenario) {
+    scenario.evidence.persisted_lsn = make_lsn(kOpenBallot, 0);
+  };
+  check_rows({
+      {"rrr", "election clients", {forget_clients}},
+      {"rrr", "election", {set_poll_state(PollState::kRunning)}},
+      {"bbb", "election clients", {forget_clients, forget_history}},
+      {"-vv", "promote 1", {forget_clients}},
+      {"vr", "promote 0", {forget_clients}},
+      {"rrr",
+       "promote 0",
+       {forget_clients, set_flag(&RecoveryEvidence::has_received_final_report)}},
+      {"rrr", "old_copies", {prove_later_ballot}},
+  });
 }
 
 TEST(RecoveryPlanTest, KnownLossIsNeverServed) {

@@ -1,6 +1,7 @@
 // A node stops once it meets evidence of a history that reverted disks have abandoned.
 #include <gmock/gmock.h>
 
+#include "protocol/proof_messages.h"
 #include "unit/replica/recovery_cluster.h"
 
 namespace minitx {
@@ -57,6 +58,11 @@ TEST_F(AbandonedTermTest, ClientStopsANodeThatResumedFromTwoOldDisks) {
     get_replica(index).disk.restore_snapshot(old_disks[index]);
     start_machine(get_replica(index));
   }
+  // Otherwise the client's proof would prevent the election.
+  world_.get_network().set_message_editor([](const MessageEvent& event) -> std::vector<Bytes> {
+    if (get_message_type(event.data) == ProofRequest::kType) return {};
+    return {Bytes(event.data)};
+  });
   expect_resume({&get_replica(2)});
   EXPECT_EQ(execute(Minitransaction().add(0, 0, 1)).status.code(), StatusCode::kDataLoss);
   start_machine(get_replica(2));
@@ -261,6 +267,10 @@ TEST_P(MissedHistoryTest, OldReplicaStartsNoSecondHistory) {
     wait_until_healthy();
     increment_counter();
   }
+  // Replica 1 is the only process that keeps its disk, so it must have the last update.
+  const Lsn last_lsn =
+      std::max(get_replica(0).get_status().last_lsn, get_replica(2).get_status().last_lsn);
+  wait_until([&] { return get_replica(1).get_status().synced_lsn >= last_lsn; });
   coordinator_.reset();
   for (TestMachine& machine : machines_) machine.kill();
   get_replica(0).disk.restore_snapshot(old_disk);

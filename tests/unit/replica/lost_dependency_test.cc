@@ -1,6 +1,7 @@
 // What the other nodes and the sessions do with the dependents of records that a node has lost.
 #include <gmock/gmock.h>
 
+#include "unit/replica/late_witness.h"
 #include "unit/replica/recovery_cluster.h"
 
 namespace minitx {
@@ -180,6 +181,7 @@ TEST_F(LostDependencyTest, DataLossOutlastsAPowerFailureOfTheManager) {
   start_three_nodes();
   get_manager().kill();
   increment_counter();
+  pause_beyond_client_poll(world_, application_process_);
   revert_node0();
   start_machine(get_manager());
   world_.run_for(10s);

@@ -5,6 +5,7 @@
 #include "protocol/data_loss.h"
 #include "protocol/persistence_proof.h"
 #include "storage/mirrored_file.h"
+#include "unit/replica/late_witness.h"
 #include "unit/replica/salvage_helper.h"
 
 namespace minitx {
@@ -309,6 +310,7 @@ TEST_P(OldDiskTest, LateProofFromADecisionStopsTheNode) {
 TEST_P(OldDiskTest, ProofOfAClientStopsTheNodePermanently) {
   get_manager().kill();
   increment_counter();
+  pause_beyond_client_poll(world_, client_process_);
   swap_disks(old_disks_);
   start_machine(get_manager());
   expect_wait_reason("durable updates are lost");

@@ -2,6 +2,7 @@
 #include "control/control_messages.h"
 #include "protocol/persistence_proof.h"
 #include "unit/known_bugs.h"
+#include "unit/replica/late_witness.h"
 #include "unit/replica/recovery_cluster.h"
 
 namespace minitx {
@@ -36,6 +37,12 @@ class RevertDetectionTest : public RecoveryCluster {
     restart_on_snapshot(get_replica(0), old_disk);
   }
 
+  void isolate_client() {
+    for (const TestMachine& machine : machines_) {
+      world_.get_network().partition_hosts(client_process_.get_host_name(), machine.address);
+    }
+  }
+
   const Minitransaction counter_read_ = Minitransaction().read(0, 0, sizeof(uint64_t));
   SimulatedProcess second_process_{world_, "second-client"};
   std::unique_ptr<Coordinator> second_coordinator_;
@@ -55,10 +62,21 @@ TEST_F(RevertDetectionTest, ClientWithoutAManagerLinkStopsAnOldDisk) {
   revert_update_without_manager();
   world_.get_network().partition_hosts(client_process_.get_host_name(), get_manager().address);
   start_machine(get_manager());
+  ASSERT_EQ(execute(counter_read_).status.code(), StatusCode::kAborted);
+  world_.run_for(10s);
+  EXPECT_FALSE(has_initial_counter(execute_on_second_client(counter_read_)));
+  // The node has not served at all.
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
+}
+
+TEST_F(RevertDetectionTest, LateClientWithoutAManagerLinkStopsAnOldDisk) {
+  revert_update_without_manager();
+  world_.get_network().partition_hosts(client_process_.get_host_name(), get_manager().address);
+  pause_beyond_client_poll(world_, client_process_);
+  start_machine(get_manager());
   ASSERT_EQ(execute(counter_read_).status.code(), StatusCode::kDataLoss);
   world_.run_for(10s);
-  const TransactionResult result = execute_on_second_client(counter_read_);
-  EXPECT_KNOWN_BUG("KB7(a)", EXPECT_FALSE(has_initial_counter(result)));
+  EXPECT_FALSE(has_initial_counter(execute_on_second_client(counter_read_)));
 }
 
 TEST_F(RevertDetectionTest, OldDiskServesNoOldBytesWhileItsWitnessIsDown) {
@@ -98,6 +116,7 @@ TEST_F(RevertDetectionTest, OldDiskServesNoOldBytesWhileItsWitnessHasNoManagerLi
 
 TEST_F(RevertDetectionTest, OldDiskThatAClientHasDetectedServesNoOtherClient) {
   revert_update_without_manager();
+  pause_beyond_client_poll(world_, client_process_);
   start_machine(get_manager());
   ASSERT_EQ(execute(counter_read_).status.code(), StatusCode::kDataLoss);
   world_.run_for(10s);
@@ -110,6 +129,7 @@ TEST_F(RevertDetectionTest, DataLossEndsARequestThatAwaitsTheStoppedNode) {
   revert_update_without_manager();
   world_.run_for(1s);
   world_.get_network().partition_hosts(client_process_.get_host_name(), get_replica(0).address);
+  pause_beyond_client_poll(world_, client_process_);
   start_machine(get_manager());
   const WorldTime start_time = world_.get_time();
   EXPECT_EQ(execute(counter_read_, {.timeout = 20s}).status.code(), StatusCode::kDataLoss);
@@ -127,7 +147,7 @@ TEST_F(RevertDetectionTest, IdleClientDetectsALossInAReusedBallot) {
 
   // The client's proof would stop the node before the updates below.
   SimulatedNetwork& network = world_.get_network();
-  network.partition_hosts(client_process_.get_host_name(), get_manager().address);
+  isolate_client();
   for (const size_t index : {0, 1}) restart_on_snapshot(machines_[index], old_disks[index]);
   // The reused ballot ends above the LSN that the first client has seen.
   for (int count = 0; count < 5; ++count) {
@@ -159,6 +179,7 @@ TEST_P(RevertedClusterTest, ClientOfALaterBallotStopsARevertedCluster) {
     read_counter();
   }
   if (has_last_update) increment_counter();
+  pause_beyond_client_poll(world_, client_process_);
   for (const size_t index : {0, 1}) restart_on_snapshot(machines_[index], old_disks[index]);
   world_.run_for(5s);
   ASSERT_EQ(execute(counter_read_).status.code(), StatusCode::kDataLoss);
@@ -167,7 +188,7 @@ TEST_P(RevertedClusterTest, ClientOfALaterBallotStopsARevertedCluster) {
 
   // The evidence is stored, so the node also waits without that client.
   SimulatedNetwork& network = world_.get_network();
-  network.partition_hosts(client_process_.get_host_name(), get_manager().address);
+  isolate_client();
   for (TestMachine& machine : machines_) machine.kill();
   for (TestMachine& machine : machines_) start_machine(machine);
   EXPECT_FALSE(execute_on_second_client(counter_read_).committed);

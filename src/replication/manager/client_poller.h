@@ -1,0 +1,65 @@
+// Decides when the leading manager asks the clients for their persistence proofs, and how long it
+// waits for them (S14). Unlike a server, a client may never answer, so each wait is bounded.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control/proof_poll.h"
+#include "manager/manager_options.h"
+#include "manager/recovery_evidence.h"
+#include "protocol/message_channel.h"
+
+namespace minitx {
+
+class ClientPoller {
+ public:
+  using PeerId = ProofPoll::PeerId;
+
+  // The references must outlive the poller.
+  ClientPoller(const ManagerOptions& options, Scheduler& scheduler)
+      : options_(options), scheduler_(scheduler), timer_(scheduler) {}
+
+  // A peer is a client, or a replica that asks its own clients. `channel` must stay valid until
+  // remove_peer.
+  PeerId add_peer(MessageChannel& channel);
+  void remove_peer(PeerId peer_id) { poll_.remove_peer(peer_id); }
+  void record_reply(PeerId peer_id, const ProofReply& reply);
+
+  // Clients may have had no server to connect to until now. No poll starts while they reconnect.
+  void start_reconnection_period();
+  // A client has subscribed again, so others may be in the accept queue.
+  void extend_reconnection_period();
+
+  // Runs `on_done`, in a later event, after a poll that has started after this call.
+  void poll_node(NodeId node_id, std::function<void()> on_done);
+  // Resets the node's state to PollState::kNotRequested.
+  void forget_node(NodeId node_id) { requests_.erase(node_id); }
+  PollState get_state(NodeId node_id) const;
+
+ private:
+  struct Request {
+    PollState state = PollState::kQueued;
+    std::function<void()> on_done;
+  };
+
+  // Returns the time `timeout` from now, but at most max_client_wait after `start_time`.
+  TimePoint compute_deadline(TimePoint start_time, Duration timeout) const;
+  // Returns the nodes whose state has changed.
+  std::vector<NodeId> advance_requests(PollState old_state, PollState new_state);
+  void start_poll();
+  void start_poll_timeout();
+  void finish_poll();
+
+  const ManagerOptions& options_;
+  Scheduler& scheduler_;
+  ProofPoll poll_;
+  std::map<NodeId, Request> requests_;
+  TimePoint reconnection_start_time_;
+  TimePoint reconnection_end_time_ = TimePoint::min();
+  TimePoint poll_start_time_;
+  // Pending while a request is queued or a poll is running.
+  Timer timer_;
+};
+
+}  // namespace minitx

@@ -1,0 +1,67 @@
+#include "replica/proof_relay.h"
+
+namespace minitx {
+
+// A client repeats its claims, and the next leader polls again, so an unregistered replica drops
+// the message.
+template <typename Message>
+bool ProofRelay::forward_message(const Message& message) {
+  if (!manager_.is_registered()) return true;
+  MessageChannel& channel = manager_.get_channel();
+  if (!channel.is_open() || channel.get_connection().get_queued_bytes() >= kSendBacklogBytes) {
+    return false;
+  }
+  channel.send(message);
+  return true;
+}
+
+void ProofRelay::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
+  const auto client = clients_.emplace(clients_.end());
+  const auto on_message = [this, client](ByteView message) {
+    return dispatch_message<WitnessHeartbeat, DataLossClaim, ProofReply>(
+        message, [&](const auto& decoded) { return handle_message(*client, decoded); });
+  };
+  const auto on_close = [this, client] {
+    poll_.remove_peer(client->peer_id);
+    clients_.erase(client);
+  };
+  client->channel.emplace(on_message, on_close).adopt(std::move(connection));
+  client->failure_log = hello.failure_log;
+  send_missing_entries(*client);
+  client->peer_id = poll_.add_peer([this, client](const ProofRequest& request) {
+    send_missing_entries(*client);
+    client->channel->send(request);
+  });
+}
+
+void ProofRelay::send_missing_entries(Client& client) {
+  send_failure_entries(client.channel->get_connection(), failure_log_,
+                       std::exchange(client.failure_log, failure_log_.create_summary()));
+}
+
+void ProofRelay::handle_request(const ProofRequest& request) {
+  poll_.start_poll(request.node_ids,
+                   [this, poll_id = request.poll_id] { forward_message(ProofReply{poll_id}); });
+}
+
+// Another replica may reach the leader, so an unregistered one keeps a client for one interval.
+bool ProofRelay::handle_message(Client& client, const WitnessHeartbeat& heartbeat) {
+  if (std::exchange(client.has_sent_heartbeat, true) && !manager_.is_registered()) return false;
+  client.channel->send(heartbeat);
+  return true;
+}
+
+bool ProofRelay::handle_message(Client& /*client*/, const DataLossClaim& claim) {
+  return forward_message(claim);
+}
+
+bool ProofRelay::handle_message(Client& client, const ProofReply& reply) {
+  if (reply.proofs.size() > kMaxNodeCount ||
+      (!reply.proofs.empty() && !forward_message(ProofReply{.proofs = reply.proofs}))) {
+    return false;
+  }
+  poll_.record_reply(client.peer_id, reply.poll_id);
+  return true;
+}
+
+}  // namespace minitx

@@ -1,0 +1,44 @@
+// A replica's connections of ConnectionPurpose::kWitness. It passes the manager's polls to clients
+// that reach no manager, and their proofs and claims back. Only the manager verifies them.
+#pragma once
+
+#include <list>
+
+#include "control/proof_poll.h"
+#include "replica/manager_link.h"
+
+namespace minitx {
+
+class ProofRelay {
+ public:
+  // The references must outlive the relay.
+  ProofRelay(ManagerLink& manager, const FailureLog& failure_log)
+      : manager_(manager), failure_log_(failure_log) {}
+
+  void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
+  // Replies once every client has. The manager's timeout covers a silent client.
+  void handle_request(const ProofRequest& request);
+
+ private:
+  struct Client {
+    std::optional<MessageChannel> channel;
+    ProofPoll::PeerId peer_id = 0;
+    FailureLogSummary failure_log;
+    bool has_sent_heartbeat = false;
+  };
+
+  void send_missing_entries(Client& client);
+  // These return false to close the client's connection.
+  bool handle_message(Client& client, const WitnessHeartbeat& heartbeat);
+  bool handle_message(Client& client, const DataLossClaim& claim);
+  bool handle_message(Client& client, const ProofReply& reply);
+  template <typename Message>
+  bool forward_message(const Message& message);
+
+  ManagerLink& manager_;
+  const FailureLog& failure_log_;
+  ProofPoll poll_;
+  std::list<Client> clients_;
+};
+
+}  // namespace minitx

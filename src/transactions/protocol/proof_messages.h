@@ -1,0 +1,34 @@
+// The poll in which clients testify before a node restarts from its disks (S14). The leading
+// manager asks its subscribers and the replicas, and each replica asks its kWitness connections.
+#pragma once
+
+#include "env/scheduler.h"
+#include "protocol/data_loss.h"
+
+namespace minitx {
+
+struct ProofRequest {
+  static constexpr MessageType kType = 10;
+  uint64_t poll_id = 0;
+  std::vector<NodeId> node_ids;
+  MINITX_FIELDS(poll_id, node_ids)
+};
+
+struct ProofReply {
+  static constexpr MessageType kType = 11;
+  // A replica forwards proofs with poll_id 0, and sends the request's id after the last of them.
+  uint64_t poll_id = 0;
+  // The latest proven LSN of each requested node that the client has used.
+  std::vector<DataLossClaim> proofs;
+  MINITX_FIELDS(poll_id, proofs)
+};
+
+// The server returns it, so that an idle client notices a connection on which no poll would arrive.
+struct WitnessHeartbeat {
+  static constexpr MessageType kType = 14;
+  MINITX_FIELDS()
+};
+
+inline constexpr Duration kWitnessHeartbeatInterval = 4s;
+
+}  // namespace minitx

@@ -1,0 +1,226 @@
+// A running client as the only witness of reverted disks.
+#include <fmt/core.h>
+
+#include "protocol/proof_messages.h"
+#include "unit/known_bugs.h"
+#include "unit/replica/recovery_cluster.h"
+#include "unit/safety_rules.h"
+
+namespace minitx {
+namespace {
+
+class ClientWitnessTest : public RecoveryCluster {
+ protected:
+  struct OtherClient {
+    OtherClient(SimulatedWorld& world, const ClusterConfig& config, size_t index)
+        : process(world, fmt::format("client{}", index)), coordinator(config, process, process) {}
+    SimulatedProcess process;
+    Coordinator coordinator;
+    std::optional<TransactionResult> result;
+  };
+
+  // Each new client reads the counter once.
+  void add_readers(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      OtherClient& client = other_clients_.emplace_back(world_, config_, other_clients_.size());
+      client.coordinator.execute(client.coordinator.create_session({}),
+                                 Minitransaction().read(0, 0, sizeof(uint64_t)), {},
+                                 [&client](TransactionResult value) { client.result = value; });
+      wait_until([&] { return client.result.has_value(); });
+    }
+  }
+
+  bool can_new_client_read() {
+    add_readers(1);
+    return other_clients_.back().result->committed;
+  }
+
+  void partition_client_from_managers() {
+    for (const ManagerConfig& manager : config_.managers) {
+      world_.get_network().partition_hosts(client_process_.get_host_name(), manager.address);
+    }
+  }
+
+  // Restarts every server on `old_disks`, and then the replicas on their current disks.
+  void expect_wait_for_current_disks(const Snapshots& old_disks, uint64_t expected_counter = 1) {
+    for (TestMachine& machine : machines_) machine.kill();
+    const Snapshots current_disks = take_snapshots();
+    start_on_snapshots(old_disks);
+    // After a failure entry of the old disks, this would be WaitKind::kDataLoss.
+    ASSERT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies) << get_node_status().wait_reason;
+    EXPECT_FALSE(can_new_client_read());
+    for (size_t index = 0; index < machines_.size(); ++index) {
+      if (machines_[index].node_id) restart_on_snapshot(machines_[index], current_disks[index]);
+    }
+    EXPECT_EQ(read_counter(), expected_counter);
+  }
+
+  // Returns the time from the start of the replicas of node 0 until it serves.
+  Duration measure_restart() {
+    kill_replicas();
+    const WorldTime start_time = world_.get_time();
+    for (TestMachine& machine : machines_) {
+      if (machine.node_id) start_machine(machine);
+    }
+    wait_until_healthy();
+    return world_.get_time() - start_time;
+  }
+
+  void count_proof_requests() {
+    world_.get_network().add_observer([this](const MessageEvent& event) {
+      request_count_ += !event.is_delivery && event.destination_host.starts_with("client") &&
+                        get_message_type(event.data) == ProofRequest::kType;
+    });
+  }
+
+  std::deque<OtherClient> other_clients_;
+  size_t request_count_ = 0;
+};
+
+SAFETY_RULE_TEST_F(ClientWitnessTest, RestartAsksASubscriber, SafetyRule::kClientConsultation) {
+  start_cluster(1);
+  const Snapshots old_disks = take_snapshots();
+  increment_counter();
+  expect_wait_for_current_disks(old_disks);
+}
+
+// The parameters are the number of replicas and of managers, whether the client reaches the
+// managers, and the seconds for which the servers are down.
+class ClientWitnessOutageTest : public ClientWitnessTest,
+                                public testing::WithParamInterface<std::tuple<int, bool, int>> {};
+
+TEST_P(ClientWitnessOutageTest, RevertedClusterWaitsForItsCurrentDisks) {
+  const auto [server_count, reaches_managers, outage_seconds] = GetParam();
+  start_cluster(server_count, 2, server_count);
+  const Snapshots old_disks = take_snapshots();
+  increment_counter();
+  if (!reaches_managers) {
+    partition_client_from_managers();
+    world_.run_for(15s);
+  }
+  for (TestMachine& machine : machines_) machine.kill();
+  world_.run_for(outage_seconds * 1s);
+  expect_wait_for_current_disks(old_disks);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ClientWitnessOutageTest,
+                         testing::Combine(testing::Values(1, 3), testing::Bool(),
+                                          testing::Values(0, 1, 7, 60)));
+
+TEST_F(ClientWitnessTest, RunningManagerAsksAClientThroughAReplica) {
+  start_cluster(1, 2);
+  read_counter();
+  partition_client_from_managers();
+  world_.run_for(15s);
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  // The replica crashes before its next report.
+  increment_counter();
+  restart_on_snapshot(get_replica(0), old_disk);
+  wait_until_operator_is_needed();
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
+}
+
+TEST_F(ClientWitnessTest, FirstStartAsksTheClients) {
+  start_cluster(1);
+  increment_counter();
+  for (TestMachine& machine : machines_) machine.kill();
+  const Snapshots current_disks = take_snapshots();
+  for (TestMachine& machine : machines_) machine.disk.restore_snapshot();
+  format_directory(get_replica(0), config_.cluster_id);
+  const Snapshots formatted_disks = take_snapshots();
+  get_replica(0).disk.restore_snapshot(current_disks[1]);
+  expect_wait_for_current_disks(formatted_disks);
+}
+
+TEST_F(ClientWitnessTest, ReadInALaterBallotProvesTheEarlierUpdates) {
+  start_cluster(1);
+  const Snapshots old_disks = take_snapshots();
+  increment_counter();
+  measure_restart();
+  replace_client();
+  ASSERT_EQ(read_counter(), 1);
+  expect_wait_for_current_disks(old_disks);
+}
+
+TEST_F(ClientWitnessTest, ProofOutlastsItsClientAndTheLeader) {
+  start_cluster(1);
+  const Snapshots old_disks = take_snapshots();
+  increment_counter();
+  start_on_snapshots(old_disks);
+  start_on_snapshots(crash_cluster());
+  EXPECT_FALSE(can_new_client_read());
+  EXPECT_EQ(salvage_after_refusal().read_counter(), 0);
+}
+
+TEST_F(ClientWitnessTest, InvalidProofsDelayNoRestart) {
+  start_cluster(1);
+  increment_counter();
+  world_.get_network().set_message_editor([](const MessageEvent& event) -> std::vector<Bytes> {
+    std::optional<ProofReply> reply = decode_message<ProofReply>(event.data);
+    if (!reply || reply->proofs.empty()) return {Bytes(event.data)};
+    reply->proofs[0].persisted_lsn += 100;
+    reply->proofs.push_back({.node_id = kMaxNodeCount, .persisted_lsn = make_lsn(1, 100)});
+    return {encode(ProofReply::kType, *reply)};
+  });
+  EXPECT_LT(measure_restart(), manager_options_.client_reconnect_timeout + 100ms);
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(ClientWitnessTest, FailoverAsksNoClient) {
+  start_cluster(3);
+  add_readers(1);
+  other_clients_[0].process.pause();
+  count_proof_requests();
+  get_replica(0).kill();
+  EXPECT_LT(increment_counter(), 100ms);
+  EXPECT_EQ(request_count_, 0);
+}
+
+TEST_F(ClientWitnessTest, SilentClientsDelayARestartByOneTimeout) {
+  start_cluster(3);
+  increment_counter();
+  add_readers(2);
+  other_clients_[0].process.pause();
+  other_clients_[1].process.lose_power();
+  EXPECT_LT(measure_restart(), manager_options_.client_reconnect_timeout +
+                                   manager_options_.client_reply_timeout + 100ms);
+  EXPECT_EQ(read_counter(), 1);
+}
+
+// The replies take the manager longer than client_reply_timeout, and the witness is asked last.
+TEST_F(ClientWitnessTest, OnePollFindsTheWitnessAmongThousandsOfClients) {
+  constexpr size_t kReaderCount = 4000;
+  start_cluster(1, 8);
+  coordinator_.reset();
+  add_readers(kReaderCount);
+  replace_client();
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  increment_counter();
+  kill_replicas();
+  get_replica(0).disk.restore_snapshot(old_disk);
+  count_proof_requests();
+  get_manager().process->set_cpu_costs({.per_message = 200us});
+  for (TestMachine& machine : machines_) {
+    if (machine.node_id) start_machine(machine);
+  }
+  wait_until_operator_is_needed();
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
+  wait_until([&] { return get_node_status(7).is_available; });
+  EXPECT_EQ(request_count_, kReaderCount + 1);
+}
+
+TEST_F(ClientWitnessTest, OldDiskServesNoOldBytesWhileItsClientIsPaused) {
+  start_cluster(1);
+  const Snapshots old_disks = take_snapshots();
+  increment_counter();
+  client_process_.pause();
+  start_on_snapshots(old_disks);
+  const bool has_read_old_bytes = can_new_client_read();
+  EXPECT_KNOWN_BUG("KB7(a)", EXPECT_FALSE(has_read_old_bytes));
+  client_process_.resume();
+  wait_until_operator_is_needed();
+  EXPECT_FALSE(can_new_client_read());
+}
+
+}  // namespace
+}  // namespace minitx
