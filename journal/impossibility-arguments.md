@@ -35,8 +35,8 @@ snapshot and the managers' state. Clients and other nodes could also compare the
 | The durable result waits until that watermark is logged. | Rejected: one more sync on the commit path, and it only adds a disk to the set that must be reverted. |
 | An abort waits until another participant has logged it. | Rejected: in FORCE1 that participant is unreachable, which is the reason for the abort. |
 | `resume` aborts open votes. | Failed [before](bugs/FORCE1-FORCE2.md): it loses durable updates after a plain power failure. |
-| A restart first asks the connected clients for their proofs. | Fixable, not fixed. It needs a poll of thousands of clients with a timeout, and misses those that are reconnecting. Today such a client stops the node one round trip after it has started to serve. |
-| A client that reaches no manager sends its proof through a replica. | Fixable, not fixed. It needs forwarding in the replica and in the manager. |
+| A restart first asks the connected clients for their proofs. | [Fixed](client-witnesses.md). A client that does not answer within the timeouts still stops the node only after it has started to serve. |
+| A client that reaches no manager sends its proof through a replica. | [Fixed](client-witnesses.md). |
 
 ## KB22: a backup without an added node
 

@@ -33,3 +33,4 @@ The check also misses a primary that regains the length and crashes before it re
 raise the LSNs in a report instead. `OldDiskWithoutAWitnessServesNoOldBytes` and `RevertBeforeACrashIsDetected` are expected failures.
 
 **Outcome.** An [attempt to refute these arguments](../impossibility-arguments.md) found that a restart of the manager leaves enough evidence, and that the revert of only the primary diverged its copy. It lists what is fixed and what remains.
+A restart now [polls the clients](../client-witnesses.md), so case (c) remains only for a client that does not answer in time.
