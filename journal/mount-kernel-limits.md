@@ -26,9 +26,68 @@ The two kernels gave the same results unless a row says otherwise.
 | CALL4: `ESTALE` for `O_CREAT` | The kernel repeats the lookup and the create once, or twice after `ECHILD`. The second lookup could return the link that the first create met, so that no second create follows. Not probed. | Open. |
 | OPEN4: an abandoned update commits late | FUSE is not the cause. The mount could withhold its reply until the outcome is known, and the caller could then not be killed. | A trade-off. The call gives `EIO`. |
 
-## Two limits that the design had missed
+## File data and sizes
 
-Linux 7.3 differs from the source of 6.12 for descriptors with `FOPEN_DIRECT_IO`. `sendfile` and `splice` use the page cache, and an
-asynchronous read ends at the kernel's size even without `O_DIRECT`. Neither sends a request, so both can be stale (POLL1).
+Each case below is impossible only together with a requirement of the mount:
+
+- **R1.** A dead or paused mount delays no write to a writable file that it has open.
+- **R2.** `O_APPEND` writes of any number of mounts succeed, and so do their writes to disjoint ranges.
+- **R3.** The mount reads no caller's system call or memory, and no default workload is slower than in 0.4.0.
+
+### POLL1: calls that send no request
+
+In a probe on Linux 7.3, a mount got `SIGSTOP` while a direct descriptor of the file `old` was open, and another mount wrote `newer`.
+A call that still returns cannot be corrected or refused by any FUSE server.
+
+| Call | At the old end | At offset 0, after an earlier call |
+|---|---|---|
+| `pread`, io_uring | Waits | Waits |
+| `sendfile`, `splice` | **End of file** | **`old`** |
+| The same with `O_DIRECT` | Waits | Waits |
+| AIO; io_uring with `O_DIRECT` | **End of file** | Waits |
+
+`filemap_splice_read` and `fuse_direct_IO` return 0 at `i_size` before any request. A load from a present page of a private mapping enters no kernel
+code; POSIX leaves open whether it shows later writes. Shared mappings are no longer affected.
+
+| Option | Why it fails |
+|---|---|
+| Recall pages and sizes before each write, as 0.4.0 did | The end of the file needs only an open, so each writer would wait for each mount with a descriptor (R1). |
+| Keep the kernel's size above the real one | A `splice` can report the end only through a short fill, which lowers that size, and `lseek(SEEK_END)` returns it. The next call is stale again. |
+| Refuse the fills of `splice` | They equal those of page faults, which every shared library needs. The end of the file needs no fill. |
+| `FAN_ACCESS_PERM` of fanotify, outside FUSE | **It works:** 0 of 60 reads were stale, against 60 of 60. But the event does not name the call, so each plain `read` also pays for an event, an open and a further round trip to the node: 404 to 475 µs against 54 to 176 µs, with a listener in Python (R3). It also needs `CAP_SYS_ADMIN` in the initial user namespace. |
+
+### PAD1: a stalled `splice` beside an append
+
+`filemap_splice_read` takes the last page and then reads `i_size`, with no lock or request between or after. A thread that stalls there while the page is dropped and the size grows returns the padding.
+`read` is no longer affected, nor is a kernel whose `splice` bypasses the page cache. No run has shown it, but the test machine has `preempt=none`.
+
+| Option | Why it fails |
+|---|---|
+| Store the new bytes into the page first | `fuse_notify_store` raises the size before it copies, and it cannot reach a page that has left the cache. |
+| Wait until `POSIX_FADV_DONTNEED` can evict the page, which shows that nobody holds it | `fuse_direct_io` and `fuse_file_mmap` drop the page before any request. A pipe or socket also holds it for an unlimited time. Not probed. |
+| Never raise the size of such a node | Each later `splice` then reports a false end, and a write through the node raises it anyway. |
+| Refuse the padded fill | No last page of a library could be mapped. |
+| Deny appends from that fill until the close | A `cp` or `sendfile` of a log would make its appenders fail (R1, R2). |
+
+### KB2 and KB15: the kernel selects the offset of an append
+
+`fuse_direct_write_iter` calls `generic_write_checks`, which takes the offset from `i_size`, before its first request. The reply has only a count, which is both the result and the change of the offset.
+No error restarts the call, and `lseek(SEEK_CUR)` sends no request.
+
+| Case | Its request equals that of | Which R2 requires to |
+|---|---|---|
+| `RWF_APPEND` whose whole range at the old end is a hole | A `pwrite` of a writer of disjoint ranges | Fill the hole |
+| `RWF_NOAPPEND` at exactly the old end | An `O_APPEND` write after another mount's append | Append |
+| The offset after an `O_APPEND` write at an old size | The same | Succeed, which sets that offset |
+
+| Option | Why it fails |
+|---|---|
+| Refuse each write at an old size, with `EINTR` | glibc's stdio does not repeat it: bash's `echo` failed at each refusal. A refused second part of a large `pwrite` would be a short write. |
+| Reply with a count of 0 | A caller that tests only for an error loses its record. |
+| Give the kernel an impossible size, so that the offset shows an append | Then each offset after an append is wrong, even on one mount. `F_SETFL` sets `O_APPEND` without a request, and `RLIMIT_FSIZE` would kill the appender. |
+
+Write-only descriptors are now polled too, so the old size is at most 10 s old.
+
+### TRUNC1
 
 After a failed asynchronous write, the kernel truncates the file to its own size, also if the write sent no request. That request equals an `ftruncate`.

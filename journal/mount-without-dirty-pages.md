@@ -14,10 +14,15 @@ Renderers map their assets with `MAP_SHARED`, so `ENODEV` for an ordinary file i
 | Option | Result |
 |---|---|
 | `FUSE_DIRECT_IO_ALLOW_MMAP` | It applies to the whole connection, so it allows writable mappings too. Linux 6.1 lacks it. |
-| Cache every `O_RDONLY` handle | Built, as `--page-cache`. In 5 s beside another mount, 411 of 11,989 calls returned a part of a 256 KiB write, and 555 of 2,480 gave an error during truncations. Direct handles had neither, in 5,111 and 1,438 calls. ext4 tears such reads too, but 0.4.0 did not. |
+| Cache every `O_RDONLY` handle | Built as `--page-cache`, and removed. In 5 s beside another mount, 411 of 11,989 calls returned a part of a 256 KiB write, and 555 of 2,480 gave an error during truncations. Direct handles had neither, in 5,111 and 1,438 calls. ext4 tears such reads too, but 0.4.0 did not. |
 | Cache it only while the file has no writer, or is old | Not built. A handle cannot change its mode, so a later writer brings both faults back, and `ENODEV` would depend on timing. |
 | `FOPEN_PASSTHROUGH` with direct I/O, to a second, cached mount | Not built. It might give both properties, but it needs Linux 6.9, root and a second open for each open. |
-| Cache it only if the file has no write permission bit (chosen) | Reads of writable files stay atomic. The break stays, with an error. |
+| Cache it only if the file has no write permission bit | Reads of writable files stay atomic. But root and earlier descriptors still write, and a mapping then stayed stale for up to 10 s. |
+| The same, and the handle denies writes as an executable does (chosen) | No cached page can become stale. While the file has a writer, the handle is direct. The break stays, with an error. |
+
+The denial cannot be the default for writable files, because each reader would make writers fail. `--shared-mappings` selects it. `--page-cache` has no effect, so
+that the command lines of 0.4.0 get no new error. Each writer must now be counted in its inode. That is free unless its mount also has the file open for reading:
+the open and the close then replace the hold, and an open, append and close took 7.3 ms against 1.6 ms (medians of one run of 100).
 
 ## Sizes and permissions
 
@@ -37,7 +42,7 @@ directory, whose locks and working directories live in the kernel's inode. So a 
 
 ## Zeros beside an append
 
-`filemap_read` takes a page before it reads the size. A reader that holds the padded last page across an invalidation and a raise returns zeros.
+`filemap_splice_read` takes a page before it reads the size. A reader that holds the padded last page across an invalidation and a raise returns zeros.
 
 | Option | Result |
 |---|---|
@@ -50,8 +55,17 @@ mount, an appender makes about 30 writes a second, against 120 without the wait 
 
 ## Appends
 
-FUSE does not show `RWF_APPEND`. A write at an offset that the kernel has had as its size is therefore conditional, and gives `ESTALE` once if the end has moved.
+FUSE does not show `RWF_APPEND`. A write at an offset that the kernel has had as its size is therefore conditional, and is refused once if the end has moved.
 That also hits plain programs, such as two mounts that rewrite one file, or a log without `O_APPEND` after another mount's truncation. The alternative is a silent overwrite or hole.
+
+The error was `ESTALE` at first, and is now `EINTR`, which also means that nothing has changed and the call can be repeated. Failures in 200 rewrites of one file by two mounts:
+
+| Error | dash's `echo` | `cat` | `dd` | `cp` | bash's `echo`, which uses stdio |
+|---|---|---|---|---|---|
+| `ESTALE` | 37 | 9 | 15 | 4 | 53 |
+| `EINTR` | 0 | 0 | 0 | 0 | 23 |
+
+An `ftruncate` back to the size before another mount's truncation needed 2 to 10 repetitions (TRUNC1). A retired node still gives `ESTALE`, or the repetitions would never end.
 
 - **A wrong guess that lost data.** An `O_APPEND` request outside that range must be `RWF_NOAPPEND`, so it was written in place. A race between `lseek`
   and a raise made the range too narrow, and 207 of 39,499 plain appends were overwritten. The race is fixed, and such a request now gives `EOPNOTSUPP`.

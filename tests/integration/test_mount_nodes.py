@@ -1,5 +1,6 @@
 """The kernel's inodes after an eviction, under several names, and without a reachable name."""
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -9,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     mount_file_system, open_descriptor, pause_process, requires_fuse, with_mount_modes,
@@ -71,6 +73,16 @@ def test_a_repeated_truncation_restores_the_size_from_before_another_truncation(
             os.truncate(right, 1)
             os.ftruncate(descriptor, 100)
             assert right.stat().st_size == 100
+
+
+@pytest.mark.parametrize("call", ["ftruncate", "write"])
+def test_an_update_at_an_old_end_of_file_needs_no_repetition(file_paths, call):
+    with open_descriptor(file_paths[0], os.O_WRONLY) as local:
+        file_paths[1].write_bytes(b"old")
+        result = LIBC.ftruncate(local, 0) if call == "ftruncate" else LIBC.write(local, b"new", 3)
+        assert result >= 0 or ctypes.get_errno() == errno.EINTR
+    with expect_known_bug("TRUNC1", is_race=True):
+        assert result >= 0
 
 
 @with_mount_modes("pid-namespace")
