@@ -1,10 +1,10 @@
-// Times external pools at one scale, and prints a table. Formats an empty
+// Times external pools and extended attributes at one scale, and prints a table. Formats an empty
 // cluster, which needs 2.1 GiB of blocks per PiB of pool.
 //
 // Usage: time_pools CLUSTER_FILE SCALE
 //
 // The pool has SCALE / 10 PiB in blocks of 64 KiB, and is filled completely. The fragmented file
-// has 10,000 * SCALE extents.
+// has 10,000 * SCALE extents, and the file with attributes has 10 * SCALE of 32 bytes.
 #include <fmt/core.h>
 #include <minitx/fs/check.h>
 #include <minitx/fs/parallel.h>
@@ -72,6 +72,22 @@ fs::Task<> append_extents(fs::FileSystem& file_system, fs::InodeId file, int64_t
 class Benchmark {
  public:
   Benchmark(minitx::Client& client, uint64_t scale) : client_(client), scale_(scale) {}
+
+  void time_xattrs() {
+    const fs::InodeId file = run_task(main_->create(main_->get_root(), "xattrs")).inode;
+    const auto make_name = [&](size_t index) {
+      return fmt::format("user.{}", index % (10 * scale_));
+    };
+    time_calls("set_xattr", kSampleCount, [&](size_t index) {
+      return main_->set_xattr(file, make_name(index), fmt::format("{:32}", index));
+    });
+    time_calls("get_xattr", kSampleCount,
+               [&](size_t index) { return main_->get_xattr(file, make_name(index)); });
+    time_calls("get_attributes, for comparison", kSampleCount,
+               [&](size_t) { return main_->get_attributes(file); });
+    time_calls("set_attributes, for comparison", kSampleCount,
+               [&](size_t) { return main_->set_attributes(file, {.permissions = 0600}); });
+  }
 
   void time_extents() {
     const fs::InodeId file = create_external_file("fragmented", 0);
@@ -188,6 +204,7 @@ int main(int argc, char** argv) {
     return EXIT_FAILURE;
   }
   Benchmark benchmark(**client, scale);
+  benchmark.time_xattrs();
   benchmark.time_extents();
   benchmark.time_full_pool();
   return EXIT_SUCCESS;

@@ -30,6 +30,7 @@ enum class ProblemKind : uint8_t {
   kReferenceCountMismatch,  // Differs from the number of holds and locks on the inode.
   kInvalidExtent,           // A malformed extent tree, or blocks that their pool does not have.
   kInvalidPool,             // A malformed pool, or a wrong header of one of its bitmaps.
+  kInvalidXattr,            // Malformed extended attributes.
 };
 
 // Returns the name of `kind` in snake case, such as "dangling_entry".
@@ -49,6 +50,7 @@ struct CheckReport {
   uint64_t directory_count = 0;
   uint64_t entry_count = 0;
   uint64_t block_count = 0;
+  uint64_t xattr_count = 0;
   // The pools and their directory also count as inodes, and their bitmaps as blocks.
   uint64_t pool_count = 0;
   uint64_t extent_count = 0;

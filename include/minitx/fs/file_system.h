@@ -77,6 +77,14 @@ class FileSystem {
   // Turns the range into a hole, up to 32 MiB in each minitransaction. The size does not change.
   Task<> free_blocks(InodeId inode, uint64_t first_block, uint64_t block_count);
 
+  // Extended attributes, in the namespaces "user." and "trusted.", with the errors of Linux. An
+  // absent attribute gives ENODATA. The list is sorted.
+  Task<Bytes> get_xattr(InodeId inode, std::string name);
+  Task<std::vector<std::string>> list_xattrs(InodeId inode);
+  Task<> set_xattr(InodeId inode, std::string name, Bytes value,
+                   XattrMode mode = XattrMode::kCreateOrReplace);
+  Task<> remove_xattr(InodeId inode, std::string name);
+
   // External pools; see docs/external-pools.md. A pool describes `size` bytes of storage that the
   // application reads and writes itself. Its name follows the rules for file names.
   Task<Pool> create_pool(std::string name, uint64_t size, uint64_t block_bytes);

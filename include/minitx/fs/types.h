@@ -19,6 +19,12 @@ inline constexpr size_t kMaxLinkTargetBytes = 4095;
 inline constexpr uint64_t kMaxFileBytes = uint64_t{512} << 30;
 // Limit on one read, write or allocation.
 inline constexpr size_t kMaxTransferBytes = size_t{8} << 20;
+// The limits of Linux on extended attributes. The list has each name and a null character.
+inline constexpr size_t kMaxXattrNameBytes = 255;
+inline constexpr size_t kMaxXattrValueBytes = 65536;
+inline constexpr size_t kMaxXattrListBytes = 65536;
+// Limit on all attributes of one inode. Each counts its name, its value and 5 bytes.
+inline constexpr size_t kMaxInodeXattrBytes = size_t{192} << 10;
 
 // Nanoseconds since the Unix epoch.
 using Timestamp = int64_t;
@@ -107,6 +113,9 @@ struct BlockPlacement {
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace };
+
+// kCreate fails with EEXIST if the attribute exists, and kReplace with ENODATA if it does not.
+enum class XattrMode : uint8_t { kCreateOrReplace, kCreate, kReplace };
 
 inline constexpr uint64_t kMaxLockOffset = INT64_MAX;
 

@@ -149,7 +149,7 @@ Task<> visit_groups(std::vector<Address> groups,
 }  // namespace
 
 std::string_view get_problem_name(ProblemKind kind) {
-  constexpr std::array<std::string_view, static_cast<size_t>(ProblemKind::kInvalidPool) + 1>
+  constexpr std::array<std::string_view, static_cast<size_t>(ProblemKind::kInvalidXattr) + 1>
       kNames = {"invalid_inode",
                 "invalid_pointer",
                 "invalid_entry",
@@ -166,7 +166,8 @@ std::string_view get_problem_name(ProblemKind kind) {
                 "invalid_reference",
                 "reference_count_mismatch",
                 "invalid_extent",
-                "invalid_pool"};
+                "invalid_pool",
+                "invalid_xattr"};
   return kNames[static_cast<size_t>(kind)];
 }
 

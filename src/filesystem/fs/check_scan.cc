@@ -11,6 +11,7 @@
 #include "fs/bulk_read.h"
 #include "fs/directory_format.h"
 #include "fs/gap_map.h"
+#include "fs/xattr_format.h"
 
 namespace minitx::fs {
 namespace {
@@ -94,6 +95,7 @@ class GroupScanner {
     while (!last_file_blocks_.empty()) co_await read_last_file_blocks();
     while (!gap_blocks_.empty()) co_await read_gap_blocks();
     for (const ScannedInode& inode : inodes_) check_counts(inode);
+    co_await scan_xattrs(volume_, xattr_owners_, scan_);
     co_return co_await scan_extent_trees(volume_, external_files_, scan_);
   }
 
@@ -169,6 +171,8 @@ class GroupScanner {
     }
     scan_.inodes[address] = {inode.generation,      inode.link_count, inode.parent,
                              inode.reference_count, inode.first_lock, inode.get_execution_count()};
+    if (const uint32_t xattr_index = get_xattr_index(id, inode); xattr_index != 0)
+      xattr_owners_.push_back({id, xattr_index});
     if (id.is_external()) return external_files_.push_back({id, inode});
     inodes_.push_back({id, inode});
   }
@@ -393,6 +397,7 @@ class GroupScanner {
   std::vector<Range> state_ranges_;
   std::vector<ScannedInode> inodes_;
   std::vector<ScannedExternalFile> external_files_;
+  std::vector<XattrOwner> xattr_owners_;
   std::vector<PendingBlock> pointer_blocks_;
   std::vector<PendingBlock> directory_blocks_;
   std::vector<PendingBlock> last_file_blocks_;

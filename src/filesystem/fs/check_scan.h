@@ -39,6 +39,11 @@ struct ScannedExternalFile {
   uint64_t found_pool_block_count = 0;
 };
 
+struct XattrOwner {
+  InodeId id;
+  uint32_t xattr_index = 0;
+};
+
 // The blocks of one extent or allocation. An allocation has only the pool's inode number and the
 // position of the run.
 struct PoolUse {
@@ -82,6 +87,7 @@ Task<> scan_groups(Volume& volume, std::span<const Address> groups, Scan& scan);
 // Compares the state records of a complete scan with its inodes.
 void check_references(Scan& scan, const Superblock& superblock);
 
+Task<> scan_xattrs(Volume& volume, const std::vector<XattrOwner>& inodes, Scan& scan);
 Task<> scan_extent_trees(Volume& volume, std::vector<ScannedExternalFile>& files, Scan& scan);
 void add_allocation(Scan& scan, const AllocationRecord& record);
 // Compares the bitmaps of all pools with the extents and allocations of a complete scan.

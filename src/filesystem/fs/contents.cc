@@ -43,28 +43,6 @@ bool has_options(const InodeUpdate& update) {
           update.options->expected_data_version);
 }
 
-std::optional<Error> apply_options(Transaction& transaction, const InodeUpdate& update,
-                                   const Inode& inode) {
-  if (!has_options(update)) return std::nullopt;
-  const InodeId id = update.id;
-  transaction.expect(MINITX_INODE_FIELD(id, permissions), view_bytes(inode.permissions));
-  if (const auto& check_permission = update.options->check_permission) {
-    transaction.expect(MINITX_INODE_FIELD(id, user_id), view_bytes(inode.user_id));
-    transaction.expect(MINITX_INODE_FIELD(id, group_id), view_bytes(inode.group_id));
-    if (auto error = check_permission(make_attributes(get_inode_address(id), inode))) return error;
-  }
-  if (const auto& version = update.options->expected_data_version) {
-    if (auto error = check_data_version(transaction, id, inode, *version)) return error;
-  }
-  const uint16_t set_id_bits = (inode.permissions & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID;
-  const uint16_t cleared = inode.permissions & ~set_id_bits;
-  if (update.options->clears_set_id_bits && id.get_type() != S_IFDIR &&
-      cleared != inode.permissions) {
-    transaction.write(MINITX_INODE_FIELD(id, permissions), view_bytes(cleared));
-  }
-  return std::nullopt;
-}
-
 // Returns and expects whether a byte of `range`, which `blocks` cover, is written.
 Task<bool> has_written_byte(Transaction& transaction, InodeId id, const Inode& inode, GapMap& gaps,
                             ByteRange range, const MappedBlocks& blocks) {
@@ -185,6 +163,28 @@ void write_attributes(Transaction& transaction, InodeId id, const AttributeChang
 }
 
 }  // namespace
+
+std::optional<Error> apply_options(Transaction& transaction, const InodeUpdate& update,
+                                   const Inode& inode) {
+  if (!has_options(update)) return std::nullopt;
+  const InodeId id = update.id;
+  transaction.expect(MINITX_INODE_FIELD(id, permissions), view_bytes(inode.permissions));
+  if (const auto& check_permission = update.options->check_permission) {
+    transaction.expect(MINITX_INODE_FIELD(id, user_id), view_bytes(inode.user_id));
+    transaction.expect(MINITX_INODE_FIELD(id, group_id), view_bytes(inode.group_id));
+    if (auto error = check_permission(make_attributes(get_inode_address(id), inode))) return error;
+  }
+  if (const auto& version = update.options->expected_data_version) {
+    if (auto error = check_data_version(transaction, id, inode, *version)) return error;
+  }
+  const uint16_t set_id_bits = (inode.permissions & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID;
+  const uint16_t cleared = inode.permissions & ~set_id_bits;
+  if (update.options->clears_set_id_bits && id.get_type() != S_IFDIR &&
+      cleared != inode.permissions) {
+    transaction.write(MINITX_INODE_FIELD(id, permissions), view_bytes(cleared));
+  }
+  return std::nullopt;
+}
 
 Task<Attributes> read_attributes(Transaction& transaction, InodeId id) {
   const Inode inode = co_await commit_and_read_inode(transaction, id);

@@ -20,6 +20,10 @@ struct InodeUpdate {
   Attributes* attributes = nullptr;
 };
 
+// Checks and applies `update.options`. `inode` comes from load_inode.
+std::optional<Error> apply_options(Transaction& transaction, const InodeUpdate& update,
+                                   const Inode& inode);
+
 Task<Attributes> read_attributes(Transaction& transaction, InodeId id);
 Task<std::string> read_link_target(Transaction& transaction, InodeId id);
 Task<Bytes> read_contents(Transaction& transaction, InodeId id, uint64_t offset, size_t length,

@@ -63,7 +63,8 @@ constexpr Address get_group_address(NodeId node_id, uint64_t group_index) {
 inline constexpr uint32_t kFormatVersion = 4;
 // The bits of Superblock::required_features that this library implements.
 inline constexpr uint64_t kExternalPoolsFeature = 1;
-inline constexpr uint64_t kSupportedFeatures = kExternalPoolsFeature;
+inline constexpr uint64_t kXattrsFeature = 2;
+inline constexpr uint64_t kSupportedFeatures = kExternalPoolsFeature | kXattrsFeature;
 inline constexpr std::array<char, 8> kMagic = {'m', 'i', 'n', 'i', 't', 'x', 'f', 's'};
 inline constexpr Address kSuperblockAddress = get_group_address(0, 0);
 
@@ -111,7 +112,7 @@ struct DirectorySize {
 // Valid only if Inode::extension_state is kValidExtension, which is final. Version 3 stored a list
 // of leases in these bytes, with the states 0 and 1.
 struct InodeExtension {
-  uint32_t reserved;
+  uint32_t xattr_index;     // See xattr_format.h.
   int32_t execution_count;  // See write_denial.h.
 };
 inline constexpr uint8_t kValidExtension = 2;
@@ -123,7 +124,7 @@ struct Inode {
   // The holds and locks on this inode.
   uint32_t reference_count = 0;
   uint32_t block_count = 0;
-  // A directory has its count in `directory`, and these bytes are reserved.
+  // A directory has its count in `directory`, and the index of its extended attributes here.
   uint32_t update_count = 0;
   // The direct pointers, then the roots of depth 1, 2 and 3. A symbolic link without blocks keeps
   // its target here, and an external file its ExtentRoot.
@@ -132,6 +133,7 @@ struct Inode {
     uint64_t size = 0;
     DirectorySize directory;
   };
+  // Each other type has the index of its extended attributes in the first half of this word.
   union {
     Address parent = 0;     // Of a directory.
     uint64_t data_version;  // Of a regular file.

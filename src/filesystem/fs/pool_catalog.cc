@@ -31,6 +31,7 @@ Task<InodeId> store_pool_directory(Transaction& transaction) {
   Volume& volume = transaction.get_volume();
   const InodeId existing = co_await read_pool_directory(volume);
   if (existing != InodeId()) co_return existing;
+  co_await require_feature(volume, kExternalPoolsFeature, transaction.get_deadline());
   transaction.expect_identity({kPoolDirectoryField}, view_bytes(existing));
   const Address address = co_await transaction.claim(Table::kInodes, 0);
   Inode inode = make_inode(volume, S_IFDIR, {.permissions = 0700}, transaction.get_time());
@@ -39,8 +40,6 @@ Task<InodeId> store_pool_directory(Transaction& transaction) {
   transaction.create(address, view_bytes(inode));
   const InodeId directory = make_inode_id(address, inode.generation);
   transaction.write_uncached(kPoolDirectoryField, view_bytes(directory));
-  transaction.write_uncached(kSuperblockAddress + offsetof(Superblock, required_features),
-                             view_bytes(kExternalPoolsFeature), view_bytes(kExternalPoolsFeature));
   transaction.require_durable_result();
   co_await transaction.commit();
   co_return directory;

@@ -5,6 +5,7 @@
 #include "fs/external_files.h"
 #include "fs/gap_map.h"
 #include "fs/write_denial.h"
+#include "fs/xattrs.h"
 
 namespace minitx::fs {
 namespace {
@@ -244,6 +245,7 @@ Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode) 
       co_return false;
     }
   }
+  co_await free_xattrs(transaction, id, inode);
   transaction.write_uncached(MINITX_INODE_FIELD(id, generation).get_address(),
                              view_bytes(uint64_t{0}));
   transaction.evict_on_commit(get_inode_address(id));

@@ -109,11 +109,11 @@ Task<> load_superblock(Volume& volume) {
     co_return make_errno(ENODEV, "node is too small for a file system: node_id=0 min_bytes={}",
                          2 * kGroupBytes);
   }
-  Superblock superblock = co_await read_superblock(volume.channel);
+  Superblock superblock = co_await read_superblock(volume.durable_channel);
   if (superblock.magic != kMagic && volume.options.format) {
     const Result<> formatted = co_await format_volume(volume, *volume.options.format).capture();
     // The data that the format found may be the file system of a client that formatted first.
-    superblock = co_await read_superblock(volume.channel);
+    superblock = co_await read_superblock(volume.durable_channel);
     if (superblock.magic != kMagic && !formatted.ok()) co_return formatted.error();
   }
   if (superblock.magic != kMagic) {
@@ -136,6 +136,7 @@ Task<> load_superblock(Volume& volume) {
                          "supported_features={:#x}",
                          superblock.required_features, kSupportedFeatures);
   }
+  if (superblock.version == kFormatVersion) volume.stored_features = superblock.required_features;
   volume.geometry = Geometry(superblock.inodes_per_group);
   volume.root = make_inode_id(kSuperblockAddress + volume.geometry[Table::kInodes].table_offset,
                               superblock.root_generation);
@@ -149,6 +150,20 @@ Task<Superblock> read_superblock(Channel& channel) {
   const Bytes bytes =
       co_await channel.read(kSuperblockAddress, sizeof(Superblock), channel.make_deadline());
   co_return parse_bytes<Superblock>(bytes);
+}
+
+Task<> require_feature(Volume& volume, uint64_t feature, Deadline deadline) {
+  if ((volume.stored_features & feature) != 0) co_return kDone;
+  Minitransaction items;
+  items.write(0, kSuperblockAddress + offsetof(Superblock, required_features), view_bytes(feature),
+              view_bytes(feature));
+  const Result<TransactionResult> result =
+      co_await volume.durable_channel.execute(items, deadline).capture();
+  // The update that needs the feature has not been sent, so its outcome is known.
+  if (result.error().number == EINPROGRESS) co_return Error{ETIMEDOUT, result.error().message};
+  if (!result.ok()) co_return result.error();
+  volume.stored_features |= feature;
+  co_return kDone;
 }
 
 void handle_rollback(Volume& volume) {

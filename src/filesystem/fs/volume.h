@@ -39,6 +39,8 @@ struct Volume {
   const pid_t process_id = getpid();
   Geometry geometry;
   InodeId root;
+  // These bits of Superblock::required_features are known to be durable.
+  uint64_t stored_features = 0;
   std::mt19937_64 random;
   Cache cache;
   Channel channel;
@@ -59,6 +61,8 @@ struct Volume {
 // earlier format version.
 Task<> load_superblock(Volume& volume);
 Task<Superblock> read_superblock(Channel& channel);
+// Sets a bit of Superblock::required_features durably. Must precede each use of that feature.
+Task<> require_feature(Volume& volume, uint64_t feature, Deadline deadline);
 Task<Usage> read_usage(Volume& volume);
 
 }  // namespace minitx::fs

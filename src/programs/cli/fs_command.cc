@@ -43,6 +43,7 @@ void print_json_report(const fs::CheckReport& report, uint64_t verified_file_cou
                                  {"directory_count", report.directory_count},
                                  {"entry_count", report.entry_count},
                                  {"block_count", report.block_count},
+                                 {"xattr_count", report.xattr_count},
                                  {"pool_count", report.pool_count},
                                  {"extent_count", report.extent_count},
                                  {"unpublished_extent_count", report.unpublished_extent_count},
