@@ -20,7 +20,17 @@ A low limit must withhold early results without limiting throughput, which neede
 - Updates pause only while a point that allowed an early result is unpersisted. Before, they paused for any earlier record. Durable updates of one node create no such point.
 - After a pause, the next sync gives no early results, so the waiting updates all run. That sync is large, and raises the limit in one step.
 
-This also replaced four LSNs of the `SpeculationGate` by two.
+## Cost on a fast disk
+
+`bench kv --clients 4` on two nodes of three replicas, in updates/s. The three runs alternated with 0.4.0 at a load average near 90, so they show only that nothing got slower.
+
+| Options | 0.4.0 | With the limit |
+|---|---|---|
+| `--ack early --depth 16` | 28,900, 29,600, 34,300 | 32,800, 31,300, 32,400 |
+| The same with `--nodes-per-update 2` | 18,300, 18,500, 17,800 | 19,600, 22,600, 22,200 |
+| `--depth 64` | 61,400, 65,200, 63,100 | 63,500, 69,200, 68,100 |
+
+The first update above 32 KiB after a second of small ones has durable latency.
 
 ## What remains
 

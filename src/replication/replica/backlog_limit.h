@@ -12,7 +12,7 @@ namespace minitx {
 // therefore overestimates the latency of that size. See journal/early-backlog-limit.md.
 class BacklogLimit {
  public:
-  // The SpeculationGate lets at most 3.25 limits share the frames of an early result, and those
+  // The WorkBudget lets at most 3.25 limits share the frames of an early result, and those
   // must fit into the 200 ms of P4.
   static constexpr Duration kTargetLatency = 50ms;
   // Small writes justify no more than this: a throttled disk completes them at full speed.

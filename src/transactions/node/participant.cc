@@ -70,7 +70,7 @@ bool Participant::load_recovered_ranges() {
     Request request;
     restore_vote(*open_vote, context_.node_id, request);
     is_loaded = load_items(request.prepare, image) && is_loaded;
-    vote_bytes += estimate_commit_bytes(request);
+    vote_bytes += request.cost.commit_bytes;
   }
   for (const auto* commit : context_.state.get_speculative_commits().get_commits()) {
     for (const UndoItem& item : commit->undo_items) {
@@ -79,7 +79,7 @@ bool Participant::load_recovered_ranges() {
   }
   if (!is_loaded) return false;
   // All votes retake their locks in one step.
-  context_.log.announce_request(vote_bytes);
+  context_.budget.announce_pending_steps(vote_bytes);
   awaits_announcement_ = context_.log.has_unsent_announcement();
   return !awaits_announcement_;
 }
@@ -159,12 +159,11 @@ void Participant::update_membership(const Membership& membership) {
 }
 
 void Participant::handle_log_progress() {
-  context_.speculation.handle_log_progress();
+  context_.budget.handle_log_progress();
   if (std::exchange(awaits_announcement_, false)) handle_image_progress();
   // A checkpoint may follow any growth of the log, and its snapshot is one step. So are the commits
   // of all open votes, if their decisions arrive together.
-  context_.log.announce_request(std::max(context_.state.get_retained_bytes() / kSnapshotSpeedRatio,
-                                         context_.speculation.get_reserved_bytes()));
+  context_.budget.announce_pending_steps(context_.state.get_retained_bytes() / kSnapshotSpeedRatio);
   handle_persisted_lsn(context_.node_id, context_.log.get_persisted_lsn());
   replies_.handle_log_progress();
   resolver_.handle_log_progress();

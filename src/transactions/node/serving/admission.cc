@@ -28,10 +28,8 @@ static_assert(2 * kMaxTransactionBytes +
 
 // Returns an estimate of the most that the update keeps, as a vote or as a commit.
 size_t estimate_retained_bytes(const Request& request, NodeId node_id) {
-  size_t byte_count = sizeof(ClientOutcomes::Entry) + request.allocations.size() * sizeof(uint64_t);
-  for (const PrepareItem& item : request.prepare.items) {
-    if (item.kind == ItemKind::kRead) byte_count += item.length;
-  }
+  size_t byte_count = sizeof(ClientOutcomes::Entry) + request.cost.read_bytes +
+                      request.allocations.size() * sizeof(uint64_t);
   const auto is_remote = [&](const Point& point) { return point.node_id != node_id; };
   if (request.is_distributed() || std::ranges::any_of(request.vector, is_remote)) {
     byte_count += request.encoded_prepare.size() + request.accesses.size() * sizeof(UndoItem) +

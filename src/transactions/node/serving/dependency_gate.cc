@@ -36,8 +36,8 @@ bool DependencyGate::collect_dependencies(Request& request, bool has_new_record)
   const TimePoint now = context_.scheduler.get_time();
   const Duration max_age = std::clamp(kInheritanceSyncCount * context_.log.get_sync_latency(),
                                       kMinInheritanceLimit, kSpeculationLimit);
-  // Where all disks are slow, every point has the extra age, which is no sign of a stall.
-  const TimePoint new_point_time = now - context_.speculation.get_extra_point_age();
+  // Where all disks are slow, every point has this age, which is no sign of a stall.
+  const TimePoint new_point_time = now - context_.budget.get_withholding_age();
   DependencyVector old_points;
   for (const Point& point : vector) {
     if (point.node_id == context_.node_id || point.origin_time >= new_point_time - max_age / 2)

@@ -1,49 +1,10 @@
 #include "node/serving/executor.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "node/serving/data_map_builder.h"
-#include "node/state/vote_writes.h"
 #include "protocol/item_validation.h"
 
 namespace minitx {
 namespace {
-
-// A step of a smaller update takes less than kSpeculationLimit.
-constexpr size_t kMaxSmallUpdateBytes = size_t{4} << 20;
-// A page fault takes as long as an update of this many bytes.
-constexpr size_t kPageFaultCostBytes = 512;
-// An add or maximize item takes at most as long as an update of this many bytes.
-constexpr size_t kIntegerCostBytes = 512;
-constexpr size_t kPageBytes = 4096;
-// Of the write and the undo item in a commit record, without their data.
-constexpr size_t kModificationBytes = 24;
-
-// Counts the first page of each item, and nothing for a request with few items.
-size_t get_page_fault_cost(const Prepare& prepare) {
-  if (prepare.items.size() < PagePopulator::kMinPageCount) return 0;
-  absl::flat_hash_set<uint64_t> page_indexes;
-  for (const PrepareItem& item : prepare.items) page_indexes.insert(item.offset / kPageBytes);
-  return page_indexes.size() * kPageFaultCostBytes;
-}
-
-bool is_integer_item(const PrepareItem& item) {
-  return item.kind == ItemKind::kAdd || item.kind == ItemKind::kMaximize;
-}
-
-// Overlapping integers are not merged, so each search for one scans the others in its bucket.
-size_t get_integer_cost(const Prepare& prepare) {
-  return kIntegerCostBytes * std::ranges::count_if(prepare.items, is_integer_item);
-}
-
-// Each allocated bit is a modification of its own.
-size_t count_modifications(const Prepare& prepare) {
-  size_t count = 0;
-  for (const PrepareItem& item : prepare.items) {
-    count += item.kind == ItemKind::kAllocate ? item.operand : is_modification(item.kind);
-  }
-  return count;
-}
 
 // Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
 // member directly follows its leader's.
@@ -71,41 +32,7 @@ ReplyCondition get_success_condition(const Request& request, PrimaryContext& con
           .timing = get_reply_timing(request, context.statistics)};
 }
 
-// Returns false if the followers have yet to learn that `request` takes a long step. The same pass
-// can commit all open votes.
-bool announce_long_step(const Request& request, PrimaryContext& context) {
-  const bool has_many_items =
-      request.prepare.items.size() * kIntegerCostBytes > kMaxSmallUpdateBytes;
-  const size_t read_bytes = count_read_bytes(request.prepare);
-  if ((request.is_large_update || has_many_items) && request.prepare.is_update) {
-    context.log.announce_request(count_logged_bytes(request) + get_integer_cost(request.prepare) +
-                                 context.speculation.get_reserved_bytes());
-  } else if (read_bytes > kMaxSmallUpdateBytes) {
-    context.log.announce_request(read_bytes);
-  } else {
-    return true;
-  }
-  return !context.log.has_unsent_announcement();
-}
-
 }  // namespace
-
-// The undo items are as large as the prepare. A small or masked write adds its data.
-size_t estimate_commit_bytes(const Request& vote) {
-  // A bucket holds only an eighth as many aligned integers as overlapping ones.
-  const bool is_aligned = std::ranges::none_of(vote.prepare.items, [](const PrepareItem& item) {
-    return is_integer_item(item) && item.offset % sizeof(uint64_t) != 0;
-  });
-  size_t byte_count = count_logged_bytes(vote) +
-                      get_integer_cost(vote.prepare) / (is_aligned ? sizeof(uint64_t) : 1) +
-                      vote.allocations.size() * kModificationBytes;
-  for (const PrepareItem& item : vote.prepare.items) {
-    if (item.kind != ItemKind::kWrite) continue;
-    const bool is_omitted = item.mask.empty() && item.length >= kMinOmittedBytes;
-    byte_count += kModificationBytes + (is_omitted ? 0 : item.length);
-  }
-  return byte_count;
-}
 
 Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies,
                    StateWriter& writer, Task on_resumption)
@@ -154,9 +81,11 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
     reply_abort(request);
   } else if (const Status status = admission_.check_arrival(request, usage); !status.ok()) {
     reply_abort(request, status);
-  } else if (apply_reservation_step(request) && !defer_request(request)) {
+  } else {
+    request.cost = compute_request_cost(prepare, request.encoded_prepare.size());
+    if (!apply_reservation_step(request) || defer_request(request)) return true;
     // Before the first run, the same pass can decode further requests with many items.
-    announce_long_step(request, context_);
+    context_.budget.announce_run(request.cost);
     admitted_request = &request;
   }
   return true;
@@ -184,7 +113,7 @@ bool Executor::apply_reservation_step(Request& request) {
 // A paused client keeps its deferred requests, so they get only a part of the node's memory.
 bool Executor::defer_request(Request& request) {
   if (!request.prepare.may_defer) return false;
-  const size_t request_bytes = get_request_bytes(request);
+  const size_t request_bytes = request.cost.memory_bytes;
   if (deferred_bytes_ + request_bytes > context_.settings.max_queued_request_bytes / 4)
     return false;
   deferred_bytes_ += request_bytes;
@@ -232,7 +161,7 @@ Request* Executor::pop_resumed_request() {
 }
 
 bool Executor::populate_pages(Request& request) {
-  if (request.prepare.items.size() < PagePopulator::kMinPageCount) return true;
+  if (!request.cost.is_scattered) return true;
   if (!request.populator) {
     request.populator.emplace();
     // A resumed request would lose its position in the queue that it has waited in.
@@ -296,29 +225,9 @@ bool Executor::check_preconditions(Request& request) {
   return status.ok();
 }
 
-void Executor::register_large_update(Request& request) {
-  if (request.is_large_update) return;
-  const size_t logged_bytes = request.prepare.is_update ? count_logged_bytes(request) : 0;
-  request.is_large_update =
-      get_page_fault_cost(request.prepare) + logged_bytes > kMaxSmallUpdateBytes ||
-      logged_bytes + count_modifications(request.prepare) * kModificationBytes >
-          context_.speculation.get_backlog_limit();
-  if (request.is_large_update) context_.speculation.begin_large_update();
-}
-
-void Executor::reserve_commit_bytes(Request& vote) {
-  vote.reserved_commit_bytes = estimate_commit_bytes(vote);
-  context_.speculation.reserve_commit_bytes(vote.reserved_commit_bytes);
-}
-
-void Executor::release_commit_bytes(Request& request) {
-  context_.speculation.release_commit_bytes(std::exchange(request.reserved_commit_bytes, 0));
-}
-
 // A read needs no working disk, and waits only while that can keep the bound of P4.
-bool Executor::awaits_early_results(const Request& request) {
-  if (request.prepare.is_update && !context_.speculation.admit_update()) return true;
-  if (!request.is_large_update || !context_.speculation.is_draining()) return false;
+bool Executor::awaits_early_results(Request& request) {
+  if (context_.budget.admit_run(request.cost, request.charge)) return false;
   if (request.prepare.is_update) return true;
   const TimePoint deadline = request.arrival_time + 2 * kSpeculationLimit;
   if (context_.scheduler.get_time() >= deadline) return false;
@@ -338,9 +247,8 @@ bool Executor::acquire_resources(Request& request) {
                 is_temporary ? Status(StatusCode::kUnavailable, status.message()) : status);
     return false;
   }
-  register_large_update(request);
   if (!load_items(request.prepare, context_.state.get_image()) || !status.ok() ||
-      awaits_early_results(request) || !announce_long_step(request, context_)) {
+      awaits_early_results(request) || !context_.budget.announce_run(request.cost)) {
     enter_stage(request, Request::Stage::kAwaitingResource);
     resource_waiters_.insert(request.priority);
   } else if (!output_gate_.admit_request(request)) {
@@ -475,7 +383,7 @@ void Executor::cast_vote(Request& request) {
   read_items(request);
   if (request.prepare.is_update) {
     writer_.log_vote(request);
-    reserve_commit_bytes(request);
+    context_.budget.reserve_commit(request.cost, request.charge);
   }
   enter_stage(request, Request::Stage::kVoted);
   locks_.acquire_locks(request, context_.scheduler.get_time());
@@ -527,7 +435,7 @@ void Executor::leave_stage(Request& request) {
   } else if (request.stage == Request::Stage::kAwaitingReservation) {
     reservations_.remove_request(request.priority, request.prepare.reservation_queue.offset);
   } else if (request.stage == Request::Stage::kDeferred) {
-    deferred_bytes_ -= get_request_bytes(request);
+    deferred_bytes_ -= request.cost.memory_bytes;
   }
   request.stage = Request::Stage::kRunning;
 }
@@ -545,8 +453,7 @@ void Executor::release_locks(Request& request) {
 void Executor::finish_request(Request& request) {
   leave_stage(request);
   release_locks(request);
-  release_commit_bytes(request);
-  if (std::exchange(request.is_large_update, false)) context_.speculation.end_large_update();
+  context_.budget.release_charge(request.charge);
   requests_.remove_request(request);
 }
 
@@ -571,7 +478,6 @@ bool Executor::apply_decision(Request& vote, const Decision& decision) {
     votes[index].node_id = participants[index].node_id;
   }
   durability.merge_vector(decision.vector, vote.vector);
-  release_commit_bytes(vote);
   writer_.commit_request(vote, std::move(votes));
   finish_request(vote);
   return true;
@@ -608,8 +514,7 @@ void Executor::restore_votes() {
   for (const NodeState::OpenVote* open_vote : context_.state.list_open_votes()) {
     Request& request = requests_.start_request();
     restore_vote(*open_vote, context_.node_id, request);
-    register_large_update(request);
-    reserve_commit_bytes(request);
+    context_.budget.reserve_commit(request.cost, request.charge);
     request.is_sealed = is_rule_enabled(SafetyRule::kRecoveredVoteSealing);
     if (!is_rule_enabled(SafetyRule::kRecoveredVoteLocks)) request.accesses.clear();
     enter_stage(request, Request::Stage::kVoted);

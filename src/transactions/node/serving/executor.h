@@ -22,13 +22,10 @@ struct VoteEvent {
   std::optional<Priority> waiter_priority;
 };
 
-// Returns about the size of the commit record of `vote`, plus the time for its integers.
-size_t estimate_commit_bytes(const Request& vote);
-
 // A run takes a request through these stages, each once and in this order:
 //
 //   1. Admission       rejects it after its deadline, or if it could not be resolved now
-//   2. resources       image pages, space in the log, and the OutputGate
+//   2. resources       image pages, the WorkBudget, and the OutputGate
 //   3. Evaluator       evaluates its compare and allocate items
 //   4. QueuePolicy     finds the lock owner that it must wait for
 //   5. reservations    abort an update of a range that an older request has reserved
@@ -94,10 +91,7 @@ class Executor {
   void cancel_reservation(const Request& request);
   void handle_reservation_expiry(ClientId client_id, TimePoint grant_time);
   bool check_preconditions(Request& request);
-  void register_large_update(Request& request);
-  void reserve_commit_bytes(Request& vote);
-  void release_commit_bytes(Request& request);
-  bool awaits_early_results(const Request& request);
+  bool awaits_early_results(Request& request);
   bool acquire_resources(Request& request);
   Status check_retention(const Request& request);
   VoteEvent await_locks(Request& request, LockOwner& blocker);

@@ -3,10 +3,7 @@
 namespace minitx {
 
 bool OutputGate::admit_request(const Request& request) {
-  size_t reply_bytes = 0;
-  for (const PrepareItem& item : request.prepare.items) {
-    if (item.kind == ItemKind::kRead || item.kind == ItemKind::kCompare) reply_bytes += item.length;
-  }
+  const size_t reply_bytes = request.cost.reply_bytes;
   if (reply_bytes <= kMaxUncountedReplyBytes || has_capacity(request.token, reply_bytes)) {
     return true;
   }

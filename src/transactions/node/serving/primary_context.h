@@ -5,7 +5,7 @@
 #include "node/node_state.h"
 #include "node/participant_statistics.h"
 #include "node/replicated_log.h"
-#include "node/serving/speculation_gate.h"
+#include "node/serving/work_budget.h"
 #include "node/state/record_packer.h"
 #include "protocol/persistence_proof.h"
 
@@ -24,9 +24,7 @@ struct PrimaryContext {
   // rules out an early acknowledgment (S11). `may_leave_early` is false if no message will carry
   // the point before it is persisted.
   Point make_local_point(Lsn lsn, bool may_leave_early = true) {
-    const Duration extra_age = speculation.get_extra_point_age();
-    if (may_leave_early && extra_age == 0ns) speculation.record_early_point(lsn);
-    return {node_id, lsn, log.get_oldest_unpersisted_time() - extra_age};
+    return {node_id, lsn, budget.issue_origin_time(may_leave_early ? lsn : 0)};
   }
 
   template <typename Record>
@@ -34,7 +32,7 @@ struct PrimaryContext {
     const size_t payload_bytes = get_encoded_size(Record::kType, record);
     const auto append_payload = [&](size_t size, absl::FunctionRef<void(char*)> fill) {
       const Lsn lsn = log.append_record(size, urgency, fill);
-      speculation.record_append(lsn, size);
+      budget.record_append(lsn, size);
       return lsn;
     };
     if (RecordPacker::is_packable<Record>(payload_bytes)) {
@@ -61,7 +59,7 @@ struct PrimaryContext {
   ParticipantStatistics statistics;
   PersistenceProver prover;
   RecordPacker packer{};
-  SpeculationGate speculation{log};
+  WorkBudget budget{log, scheduler, settings.max_requests_per_pass};
 };
 
 }  // namespace minitx

@@ -80,18 +80,6 @@ void copy_borrowed_message(Request& request) {
   }
 }
 
-size_t count_read_bytes(const Prepare& prepare) {
-  size_t byte_count = 0;
-  for (const PrepareItem& item : prepare.items) {
-    if (item.kind == ItemKind::kRead) byte_count += item.length;
-  }
-  return byte_count;
-}
-
-size_t count_logged_bytes(const Request& update) {
-  return update.encoded_prepare.size() + count_read_bytes(update.prepare);
-}
-
 void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request) {
   request.message = open_vote.record;
   VoteRecord record;
@@ -100,6 +88,7 @@ void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request&
   const std::optional<size_t> own_index = find_participant(request.prepare.participants, node_id);
   MINITX_CHECK(is_decoded && own_index, "malformed vote record: lsn={:#x}", open_vote.lsn);
   request.encoded_prepare = record.prepare;
+  request.cost = compute_request_cost(request.prepare, record.prepare.size());
   request.token = request.prepare.participants[*own_index].token;
   request.priority = {request.prepare.start_time, record.attempt_id};
   request.vote_lsn = open_vote.lsn;

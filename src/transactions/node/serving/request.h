@@ -6,6 +6,7 @@
 #include "node/locking/access_merging.h"
 #include "node/locking/lock_table.h"
 #include "node/node_state.h"
+#include "node/serving/work_budget.h"
 #include "node/state/page_populator.h"
 
 namespace minitx {
@@ -31,6 +32,8 @@ struct Request : LockOwner {
   Bytes message;
   ByteView encoded_prepare;
   Prepare prepare;
+  RequestCost cost;
+  BudgetCharge charge;
   AccessMasks access_masks;  // Of the merged `accesses`.
 
   Stage stage = Stage::kRunning;
@@ -38,7 +41,6 @@ struct Request : LockOwner {
   TimePoint deadline = TimePoint::max();  // After it, the client revokes or abandons the attempt.
   TimePoint stage_time;
   uint32_t point_wait_count = 0;
-  bool is_large_update = false;            // The SpeculationGate counts it.
   std::optional<PagePopulator> populator;  // Only of a request with many items.
   // The awaited points in kAwaitingPoints; otherwise the dependencies.
   DependencyVector vector;
@@ -48,15 +50,10 @@ struct Request : LockOwner {
   // For kVoted. A read-only vote has LSN 0.
   Lsn vote_lsn = 0;
   bool is_sealed = false;
-  size_t reserved_commit_bytes = 0;  // In the SpeculationGate.
 };
 
 // Makes `request` independent of the connection's buffer, if it is not yet.
 void copy_borrowed_message(Request& request);
-
-// Returns about the size of its log record, which includes the results of its read items.
-size_t count_logged_bytes(const Request& update);
-size_t count_read_bytes(const Prepare& prepare);
 
 // Fills `request` from a vote in the log of `node_id`.
 void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request& request);

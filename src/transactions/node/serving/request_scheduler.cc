@@ -7,28 +7,11 @@
 namespace minitx {
 namespace {
 
-// A queue gets this fraction of the budget even if the higher classes have used all of it.
-constexpr int kMinShareDivisor = 4;
-constexpr size_t kMinBulkBytes = size_t{16} << 10;
-// These limit the unpersisted large updates: the second for kSharingDuration after each small
-// or early request. The first is below ReplicaOptions::max_unpersisted_bytes, where every update
-// waits.
-constexpr size_t kMaxBulkBytes = size_t{32} << 20;
-constexpr size_t kMaxSharedBulkBytes = size_t{4} << 20;
-constexpr Duration kSharingDuration = 10s;
 // Orders the requests with longer timeouts, so that those with short ones cannot starve them.
 constexpr Duration kMaxOrderingTimeout = 10s;
-// No request starts after this much CPU time of a pass, since the next log write waits for all of
-// them. One read from a proxy can deliver hundreds that would bypass the queues.
-constexpr Duration kMaxBypassTime = 20ms;
 
-bool is_bulk(const Request& request) {
-  return request.prepare.is_update && request.encoded_prepare.size() >= kMinBulkBytes;
-}
-
-// `used_time` is the CPU time of the earlier requests of this pass.
-bool bypasses_queue(const Request& request, Duration used_time) {
-  if (used_time >= kMaxBypassTime || is_bulk(request)) return false;
+bool bypasses_queue(const Request& request, const WorkBudget& budget) {
+  if (budget.is_pass_overdue() || request.cost.is_bulk) return false;
   // Other sessions wait for the user of a reservation. A large query would cost as much to copy as
   // to run, and its arrival has already taken several passes.
   return request.prepare.reservation_step == ReservationStep::kUse ||
@@ -44,12 +27,12 @@ bool is_late(const Request& request, TimePoint now) {
 }  // namespace
 
 void RequestScheduler::submit_request(Request& request) {
-  if (!is_bulk(request) || !request.prepare.await_persistence) {
-    sharing_end_time_ = request.arrival_time + kSharingDuration;
+  if (!request.cost.is_bulk || !request.prepare.await_persistence) {
+    context_.budget.share_log(request.arrival_time);
   }
   const FairQueue& queue = select_queue(request);
-  if (bypasses_queue(request, usage_.time) ||
-      (queue.is_empty() && !is_blocked(queue) && has_budget())) {
+  if (bypasses_queue(request, context_.budget) ||
+      (queue.is_empty() && !is_blocked(queue) && context_.budget.has_pass_time())) {
     run_request(request);
   } else {
     queue_request(request);
@@ -57,7 +40,7 @@ void RequestScheduler::submit_request(Request& request) {
 }
 
 FairQueue& RequestScheduler::select_queue(const Request& request) {
-  if (is_bulk(request)) return bulk_queue_;
+  if (request.cost.is_bulk) return bulk_queue_;
   return request.is_distributed() ? distributed_queue_ : local_queue_;
 }
 
@@ -65,7 +48,7 @@ void RequestScheduler::queue_request(Request& request) {
   executor_.queue_request(request);
   select_queue(request).push_request(
       request.get_id(), std::min(request.deadline, request.arrival_time + kMaxOrderingTimeout));
-  if (is_bulk(request)) pause_large_input(request.get_id().client_id, request.token);
+  if (request.cost.is_bulk) pause_large_input(request.get_id().client_id, request.token);
   schedule_pass_end();
 }
 
@@ -90,19 +73,11 @@ void RequestScheduler::handle_resumption() {
 }
 
 void RequestScheduler::handle_log_progress() {
-  bulk_window_.release_bytes(context_.get_persisted_lsn());
   if (is_runnable(bulk_queue_)) schedule_pass_end();
 }
 
 bool RequestScheduler::is_blocked(const FairQueue& queue) const {
-  if (&queue != &bulk_queue_) return false;
-  if (context_.speculation.is_draining()) return true;
-  const bool is_shared = context_.scheduler.get_time() < sharing_end_time_;
-  return bulk_window_.get_byte_count() >= (is_shared ? kMaxSharedBulkBytes : kMaxBulkBytes);
-}
-
-bool RequestScheduler::has_budget() const {
-  return usage_.time < kPassBudget && usage_.run_count < context_.settings.max_requests_per_pass;
+  return &queue == &bulk_queue_ && !context_.budget.allows_bulk_update();
 }
 
 void RequestScheduler::schedule_pass_end() {
@@ -117,7 +92,7 @@ void RequestScheduler::finish_pass() {
   run_resumed_requests();
   const auto queues = {&distributed_queue_, &local_queue_, &bulk_queue_};
   for (FairQueue* queue : queues) run_queue(*queue);
-  usage_ = {};
+  context_.budget.start_pass();
   if (has_resumed_requests_ ||
       std::ranges::any_of(queues, [this](const FairQueue* queue) { return is_runnable(*queue); })) {
     pass_timer_.start_after(kNextPassDelay, [this] { finish_pass(); });
@@ -128,7 +103,7 @@ void RequestScheduler::finish_pass() {
 
 void RequestScheduler::run_resumed_requests() {
   if (has_resumed_requests_) context_.scheduler.read_clock();
-  while (has_resumed_requests_ && has_budget()) {
+  while (has_resumed_requests_ && context_.budget.has_pass_time()) {
     Request* request = executor_.pop_resumed_request();
     has_resumed_requests_ = request != nullptr;
     if (request != nullptr) run_request(*request);
@@ -137,11 +112,9 @@ void RequestScheduler::run_resumed_requests() {
 
 void RequestScheduler::run_queue(FairQueue& queue) {
   if (!is_runnable(queue)) return;
-  const uint64_t max_count = context_.settings.max_requests_per_pass;
-  usage_ = {std::min(usage_.time, kPassBudget - kPassBudget / kMinShareDivisor),
-            std::min(usage_.run_count, max_count - 1 - (max_count - 1) / kMinShareDivisor)};
+  context_.budget.grant_min_share();
   context_.scheduler.read_clock();
-  while (is_runnable(queue) && has_budget()) {
+  while (is_runnable(queue) && context_.budget.has_pass_time()) {
     const AttemptId attempt_id = queue.pop_request();
     if (&queue == &bulk_queue_ && !queue.has_requests(attempt_id.client_id)) {
       resume_large_input(attempt_id.client_id);
@@ -165,19 +138,18 @@ void RequestScheduler::run_queue(FairQueue& queue) {
 Duration RequestScheduler::run_request(Request& request) {
   const TimePoint start_time = context_.scheduler.get_time();
   const Lsn previous_lsn = context_.log.get_last_lsn();
-  const size_t bulk_bytes = is_bulk(request) ? count_logged_bytes(request) : 0;
+  const size_t bulk_bytes = request.cost.is_bulk ? request.cost.record_bytes : 0;
   if (executor_.populate_pages(request)) {
     resolver_.handle_vote_event(executor_.run_request(request));
   } else {
     queue_request(request);
   }
   if (const Lsn lsn = context_.log.get_last_lsn(); bulk_bytes > 0 && lsn > previous_lsn) {
-    bulk_window_.add_bytes(lsn, bulk_bytes);
+    context_.budget.record_bulk_append(lsn, bulk_bytes);
   }
   // The process may have been paused meanwhile, which is not the client's debt.
   const Duration cost = std::min(context_.scheduler.read_clock() - start_time, 100 * kPassBudget);
-  usage_.time += cost;
-  ++usage_.run_count;
+  context_.budget.charge_run(cost);
   schedule_pass_end();
   return cost;
 }

@@ -1,13 +1,12 @@
 // Decides when each request of a primary runs.
 #pragma once
 
-#include "base/byte_window.h"
 #include "node/serving/fair_queue.h"
 #include "node/serving/resolver.h"
 
 namespace minitx {
 
-// Requests get a budget of CPU time per pass of the event loop. While it lasts, they run on
+// The WorkBudget limits the CPU time per pass of the event loop. While it lasts, they run on
 // arrival. Afterwards they are queued, and the primary keeps reading its input. The classes, by
 // priority:
 //
@@ -34,11 +33,6 @@ class RequestScheduler {
   void handle_log_progress();
 
  private:
-  struct Usage {
-    Duration time{};
-    uint64_t run_count = 0;
-  };
-
   FairQueue& select_queue(const Request& request);
   void queue_request(Request& request);
   void pause_large_input(ClientId client_id, Token token);
@@ -46,7 +40,6 @@ class RequestScheduler {
   // Returns whether `queue` may not run now, whatever the budget.
   bool is_blocked(const FairQueue& queue) const;
   bool is_runnable(const FairQueue& queue) const { return !queue.is_empty() && !is_blocked(queue); }
-  bool has_budget() const;
   void schedule_pass_end();
   void finish_pass();
   void run_queue(FairQueue& queue);
@@ -63,11 +56,6 @@ class RequestScheduler {
   bool has_resumed_requests_ = false;
   // The connection of each client in bulk_queue_.
   absl::flat_hash_map<ClientId, Token> paused_tokens_;
-  // The large updates that are not persisted yet.
-  ByteWindow bulk_window_;
-  // Until this time, the log is shared with small requests.
-  TimePoint sharing_end_time_ = TimePoint::min();
-  Usage usage_;  // In this pass.
   Timer pass_timer_{context_.scheduler};
 };
 

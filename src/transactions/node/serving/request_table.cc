@@ -5,26 +5,11 @@
 namespace minitx {
 namespace {
 
-// Of one entry in the LockTable's index of waiters or holders, with its share of the containers.
-constexpr size_t kIndexEntryBytes = 128;
-
 size_t get_buffer_bytes(const Request& request) {
   return request.message.capacity() + request.reads.capacity();
 }
 
 }  // namespace
-
-size_t get_request_bytes(const Request& request) {
-  size_t byte_count = sizeof(request) + request.encoded_prepare.size();
-  for (const PrepareItem& item : request.prepare.items) {
-    byte_count +=
-        sizeof(item) + sizeof(Access) + (1 + item.length / kBucketBytes) * kIndexEntryBytes;
-    if (item.kind == ItemKind::kAllocate)
-      byte_count += item.operand * (sizeof(Access) + sizeof(uint64_t));
-    if (item.kind == ItemKind::kRead && request.is_distributed()) byte_count += item.length;
-  }
-  return byte_count;
-}
 
 Request& RequestTable::start_request() {
   if (!scratch_request_) scratch_request_ = pool_.take_object();
@@ -45,7 +30,7 @@ Request& RequestTable::start_request() {
 void RequestTable::retain_request(Request& request) {
   if (&request != scratch_request_.get()) return;
   copy_borrowed_message(request);
-  const size_t request_bytes = get_request_bytes(request);
+  const size_t request_bytes = request.cost.memory_bytes;
   memory_bytes_ += request_bytes;
   client_bytes_[request.get_id().client_id] += request_bytes;
   requests_.emplace(request.get_id(), std::move(scratch_request_));
@@ -57,7 +42,7 @@ void RequestTable::remove_request(Request& request) {
     if (get_buffer_bytes(request) > kMaxPooledBufferBytes) scratch_request_.reset();
     return;
   }
-  const size_t request_bytes = get_request_bytes(request);
+  const size_t request_bytes = request.cost.memory_bytes;
   memory_bytes_ -= request_bytes;
   const auto client = client_bytes_.find(request.get_id().client_id);
   client->second -= request_bytes;

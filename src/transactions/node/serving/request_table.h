@@ -12,9 +12,6 @@
 
 namespace minitx {
 
-// Returns the most that `request` needs at any stage, so that admission has counted it beforehand.
-size_t get_request_bytes(const Request& request);
-
 // A request that finishes on arrival never enters the index, and its memory is reused.
 class RequestTable {
  public:
