@@ -47,8 +47,27 @@ def test_open_returns_no_file_of_a_directory_that_another_mount_has_replaced(mou
     (right / "current").rename(right / "previous")
     (right / "current").mkdir()
     (right / "current/file").write_bytes(b"new")
-    with expect_known_bug("CACHE1"):
-        assert (left / "current/file").read_bytes() == b"new"
+    assert (left / "current/file").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("call", ["open", "create", "list"])
+def test_only_a_descriptor_reaches_an_ancestor_that_another_mount_has_replaced(mount_points, call):
+    left, right = mount_points
+    (left / "current/inner").mkdir(parents=True)
+    (left / "current/inner/old").write_bytes(b"old")
+    with open_descriptor(left / "current/inner") as inner:
+        (right / "current").rename(right / "previous")
+        (right / "current/inner").mkdir(parents=True)
+        (right / "current/inner/new").write_bytes(b"new")
+        if call == "open":
+            assert (left / "current/inner/new").read_bytes() == b"new"
+        elif call == "create":
+            (left / "current/inner/created").write_bytes(b"")
+            assert os.listdir(right / "previous/inner") == ["old"]
+        else:
+            assert os.listdir(left / "current/inner") == ["new"]
+        with open(os.open("old", os.O_RDONLY, dir_fd=inner), "rb") as file:
+            assert file.read() == b"old"
 
 
 def test_open_sees_the_size_and_bytes_of_another_mount(file_paths):

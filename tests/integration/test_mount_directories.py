@@ -1,5 +1,8 @@
 """Directories that another mount moves, replaces or removes, and their locks."""
 
+import contextlib
+import errno
+import functools
 import os
 import stat
 from concurrent.futures import ThreadPoolExecutor
@@ -8,8 +11,19 @@ import pytest
 from known_bugs import expect_known_bug
 from local_cluster import run_program
 from mounts import open_descriptor, repeat_in_background, requires_fuse, try_lock, with_mount_modes
+from system_calls import get_error_number
 
 pytestmark = requires_fuse
+with_each_lookup_mode = with_mount_modes("default", "cache-timeout", "pid-namespace")
+
+
+def move_between_parents(root, name, index):
+    os.rename(root / f"{index % 2}/{name}", root / f"{(index + 1) % 2}/{name}")
+
+
+def is_locked(path):
+    with open_descriptor(path) as descriptor:
+        return not try_lock(descriptor)
 
 
 def test_a_directory_that_another_mount_removed_is_empty(mount_points):
@@ -24,6 +38,7 @@ def test_a_directory_that_another_mount_removed_is_empty(mount_points):
                 call("name", dir_fd=directory)
 
 
+@with_each_lookup_mode
 def test_two_mounts_move_one_directory_in_turn(mount_points):
     left, right = mount_points
     for name in ["0/moved/inner", "1", "2"]:
@@ -56,13 +71,10 @@ def test_lookups_of_a_moved_directory_succeed_during_other_renames(mount_points)
     for name in ["0/moved", "0/other", "1"]:
         (left / name).mkdir(parents=True)
 
-    def move_directory(root, name, index):
-        os.rename(root / f"{index % 2}/{name}", root / f"{(index + 1) % 2}/{name}")
-
-    with repeat_in_background(lambda index: move_directory(right, "other", index)):
+    with repeat_in_background(lambda index: move_between_parents(right, "other", index)):
         for index in range(100):
             os.stat(right / f"{index % 2}/moved")
-            move_directory(left, "moved", index)
+            move_between_parents(left, "moved", index)
 
 
 def test_renames_of_two_mounts_over_one_directory_succeed(mount_points):
@@ -75,14 +87,39 @@ def test_renames_of_two_mounts_over_one_directory_succeed(mount_points):
         list(executor.map(replace_target, mount_points))
 
 
+def test_one_of_two_mounts_claims_each_directory(mount_points):
+    names = [str(index) for index in range(60)]
+    for name in ["claimed", *(f"queue/{name}" for name in names)]:
+        (mount_points[0] / name).mkdir(parents=True)
+
+    def claim_directories(root):
+        source, target = root / "queue", root / "claimed"
+        return [get_error_number(os.rename, source / name, target / name) for name in names]
+
+    with ThreadPoolExecutor() as executor:
+        for error_numbers in zip(*executor.map(claim_directories, 2 * list(mount_points))):
+            assert sorted(error_numbers) == [0] + 3 * [errno.ENOENT]
+
+
+@with_mount_modes("default", "pid-namespace")
 def test_the_parent_of_a_directory_follows_a_move_by_another_mount(mount_points):
     left, right = mount_points
-    (left / "moved").mkdir()
-    (left / "parent").mkdir()
-    with open_descriptor(left / "moved") as moved:
-        (right / "moved").rename(right / "parent/moved")
+    (left / "moved/inner").mkdir(parents=True)
+    (right / "outer/parent").mkdir(parents=True)
+    with open_descriptor(left / "moved/inner", os.O_PATH) as inner:
+        (right / "moved").rename(right / "outer/parent/renamed")
+        assert os.stat("../..", dir_fd=inner).st_ino == (right / "outer/parent").stat().st_ino
+        assert os.readlink(f"/proc/self/fd/{inner}") == f"{left}/outer/parent/renamed/inner"
+
+
+def test_the_path_of_an_idle_directory_follows_a_move_by_another_mount(mount_points):
+    left, right = mount_points
+    (left / "old").mkdir()
+    with open_descriptor(left / "old") as directory:
+        (right / "old").rename(right / "new")
+        # Like getcwd, this sends no request.
         with expect_known_bug("KB15"):
-            assert os.stat("..", dir_fd=moved).st_ino == (left / "parent").stat().st_ino
+            assert os.readlink(f"/proc/self/fd/{directory}") == f"{left}/new"
 
 
 def test_a_lock_of_a_directory_excludes_another_mount(mount_points):
@@ -92,14 +129,34 @@ def test_a_lock_of_a_directory_excludes_another_mount(mount_points):
             assert not try_lock(right)
 
 
-def test_a_lock_of_a_directory_outlasts_a_move_by_another_mount(mount_points):
+@with_each_lookup_mode
+@pytest.mark.parametrize("replaces_directory", [False, True])
+def test_a_lock_of_a_directory_outlasts_a_move_by_another_mount(mount_points, replaces_directory):
     left, right = mount_points
-    (left / "parent/moved").mkdir(parents=True)
-    with open_descriptor(left / "parent/moved") as first:
-        assert try_lock(first)
+    source = left / "parent/moved"
+    (source / "inner").mkdir(parents=True)
+    if replaces_directory:
+        (left / "moved").mkdir()
+    with open_descriptor(source) as outer, open_descriptor(source / "inner") as inner:
+        assert try_lock(outer) and try_lock(inner)
         (right / "parent/moved").rename(right / "moved")
-        with open_descriptor(left / "moved") as second, expect_known_bug("CALL3"):
-            assert not try_lock(second)
+        assert is_locked(left / "moved") and is_locked(left / "moved/inner")
+
+
+@with_mount_modes("default", "cache-timeout")
+def test_a_moved_directory_keeps_its_lock_while_renames_saturate_the_mount(mount_points):
+    """The kernel's rename lock is never free, so no lookup can move the dentry."""
+    left, right = mount_points
+    for name in ["0/moved", "0/a", "0/b", "0/c", "0/d", "1"]:
+        (left / name).mkdir(parents=True)
+    with open_descriptor(left / "0/moved") as holder, contextlib.ExitStack() as stack:
+        assert try_lock(holder)
+        for name in "abcd":
+            move_directory = functools.partial(move_between_parents, left, name)
+            stack.enter_context(repeat_in_background(move_directory))
+        for index in range(30):
+            move_between_parents(right, "moved", index)
+            assert is_locked(left / f"{(index + 1) % 2}/moved")
 
 
 def test_a_lock_of_a_directory_outlasts_a_rename_within_its_parent(mount_points):

@@ -80,4 +80,15 @@ Task<Attributes> look_up_name(Transaction& transaction, Name name) {
   co_return co_await read_bound_directory(volume, transaction.get_deadline(), name, *binding);
 }
 
+Task<Attributes> look_up_parent(Transaction& transaction, InodeId directory) {
+  const Inode inode = co_await load_directory(transaction, directory);
+  transaction.expect(MINITX_INODE_FIELD(directory, parent), view_bytes(inode.parent));
+  if (!transaction.is_valid_address(Table::kInodes, inode.parent)) {
+    co_return make_errno(EIO, "directory has no parent: number={}", directory.number);
+  }
+  transaction.read(inode.parent, sizeof(Inode));
+  const TransactionResult result = co_await transaction.commit();
+  co_return make_attributes(inode.parent, parse_bytes<Inode>(result.reads[0]));
+}
+
 }  // namespace minitx::fs

@@ -12,5 +12,7 @@
 namespace minitx::fs {
 
 Task<Attributes> look_up_name(Transaction& transaction, Name name);
+// Returns the attributes of the parent of `directory`. Fails like load_directory.
+Task<Attributes> look_up_parent(Transaction& transaction, InodeId directory);
 
 }  // namespace minitx::fs

@@ -7,6 +7,7 @@
 #include "fs/holds.h"
 #include "fs/lock_waits.h"
 #include "fs/locks.h"
+#include "fs/lookup.h"
 #include "fs/names.h"
 
 namespace minitx::fs {
@@ -53,6 +54,11 @@ Task<InodeId> MountInterface::resolve_name(InodeId directory, std::string name) 
   return run_transaction(*volume_, [=, name = std::move(name)](Transaction& transaction) {
     return read_entry(transaction, {directory, name});
   });
+}
+
+Task<Attributes> MountInterface::get_parent_attributes(InodeId directory) const {
+  return run_transaction(
+      *volume_, [=](Transaction& transaction) { return look_up_parent(transaction, directory); });
 }
 
 Task<Attributes> MountInterface::get_unfenced_attributes(InodeId inode) const {

@@ -33,6 +33,8 @@ class MountInterface {
 
   // Returns the inode that `name` names. Unlike FileSystem::lookup, it needs no node of that inode.
   Task<InodeId> resolve_name(InodeId directory, std::string name) const;
+  // Fails with ENOENT or ESTALE if `directory` is removed. Precondition: it is not the root.
+  Task<Attributes> get_parent_attributes(InodeId directory) const;
   // Like FileSystem::get_attributes, but it also succeeds while this client has lost its locks.
   Task<Attributes> get_unfenced_attributes(InodeId inode) const;
 

@@ -61,6 +61,7 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   if (!found.ok() && !context_.is_removal_race(found.error())) co_return found.error();
   const Observation observed = request.make_observation(
       found.ok() ? *found : make_freed_attributes(node->inode->attributes));
+  if (node->is_directory()) co_await moves_.correct_parent(request, node, observed.attributes);
   Task<fs::Attributes> correction = use == AttributeUse::kStat
                                         ? cache_.apply_attributes(node, observed)
                                         : cache_.apply_size(request, node, observed);

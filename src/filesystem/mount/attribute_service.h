@@ -2,6 +2,7 @@
 #pragma once
 
 #include "mount/context.h"
+#include "mount/directory_moves.h"
 #include "mount/inode_references.h"
 #include "mount/kernel_cache.h"
 
@@ -20,8 +21,9 @@ struct AttributeUpdate {
 
 class AttributeService {
  public:
-  AttributeService(Context& context, KernelCache& cache, InodeReferences& references)
-      : context_(context), cache_(cache), references_(references) {}
+  AttributeService(Context& context, KernelCache& cache, InodeReferences& references,
+                   DirectoryMoves& moves)
+      : context_(context), cache_(cache), references_(references), moves_(moves) {}
 
   Task<> get_attributes(Request& request, FuseNodeId node_id, AttributeUse use);
   Task<> set_attributes(Request& request, FuseNodeId node_id, AttributeUpdate update);
@@ -38,6 +40,7 @@ class AttributeService {
   Context& context_;
   KernelCache& cache_;
   InodeReferences& references_;
+  DirectoryMoves& moves_;
 };
 
 }  // namespace minitx::mount

@@ -54,6 +54,13 @@ bool FuseKernel::is_helper_request(fuse_req_t request) const {
   return has_jobs() && tgkill(getpid(), fuse_req_ctx(request)->pid, 0) == 0;
 }
 
+FuseNodeId FuseKernel::find_renamed_node_id(fuse_req_t request) const {
+  for (const RunningRename& rename : renames_) {
+    if (rename.thread_id == fuse_req_ctx(request)->pid) return rename.node_id;
+  }
+  return 0;
+}
+
 bool FuseKernel::send_reply(RequestId request_id, const Reply& reply) {
   return send_fuse_reply(static_cast<fuse_req_t>(request_id), reply);
 }
@@ -146,6 +153,27 @@ Task<bool> FuseKernel::force_attributes(NodeLocation location) {
 
 Task<bool> FuseKernel::is_directory_unlocked(NodeLocation location) {
   return run_helper(std::move(location), probe_directory_lock, kDirectoryLockTimeout);
+}
+
+Task<PathState> FuseKernel::look_up_path(NodeLocation location) {
+  PathState state = PathState::kUnreachable;
+  const Job job = [&](std::atomic<bool>&) {
+    state = walk_path(location_, location);
+    return true;
+  };
+  co_await run_job(job, std::nullopt);
+  co_return state;
+}
+
+Task<> FuseKernel::rename_dentry(DentryRename rename) {
+  const auto running = renames_.emplace(renames_.end());
+  running->node_id = rename.node_id;
+  const Job job = [&](std::atomic<bool>&) {
+    return send_rename(location_, rename, running->thread_id);
+  };
+  co_await run_job(job, std::nullopt);
+  renames_.erase(running);
+  co_return kDone;
 }
 
 Task<bool> FuseKernel::drop_unused_names() {

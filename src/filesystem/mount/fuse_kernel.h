@@ -5,6 +5,7 @@
 #include <fuse_lowlevel.h>
 
 #include <atomic>
+#include <list>
 
 #include "minitx/client.h"
 #include "mount/helper_calls.h"
@@ -24,6 +25,8 @@ class FuseKernel final : public Kernel {
   bool has_jobs() const { return job_count_ > 0; }
   // Returns whether HelperService must answer the request.
   bool is_helper_request(fuse_req_t request) const;
+  // Returns the node of the rename_dentry whose rename has caused the request, or 0.
+  FuseNodeId find_renamed_node_id(fuse_req_t request) const;
 
   bool send_reply(RequestId request_id, const Reply& reply) override;
   bool is_interrupted(RequestId request_id) const override;
@@ -33,6 +36,8 @@ class FuseKernel final : public Kernel {
   Task<bool> fetch_attributes(NodeLocation location) override;
   Task<bool> force_attributes(NodeLocation location) override;
   Task<bool> is_directory_unlocked(NodeLocation location) override;
+  Task<PathState> look_up_path(NodeLocation location) override;
+  Task<> rename_dentry(DentryRename rename) override;
   Task<bool> drop_unused_names() override;
   Task<> drop_names(std::vector<Name> names) override;
 
@@ -41,6 +46,10 @@ class FuseKernel final : public Kernel {
   // holds.
   using Job = std::function<bool(std::atomic<bool>& may_deadlock)>;
   using Action = bool (*)(int descriptor);
+  struct RunningRename {
+    FuseNodeId node_id = 0;
+    std::atomic<pid_t> thread_id = -1;
+  };
 
   // Runs `job` on another thread, and returns its result. If the job may still deadlock after
   // `timeout`, this returns false, and the job goes on.
@@ -55,6 +64,7 @@ class FuseKernel final : public Kernel {
   MountLocation location_;
   uint32_t job_count_ = 0;
   bool is_stopped_ = false;
+  std::list<RunningRename> renames_;
   NotifierPool threads_;
 };
 

@@ -1,12 +1,15 @@
 #include "mount/helper_calls.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <array>
+#include <cstdio>
 #include <system_error>
 #include <thread>
 
@@ -76,6 +79,31 @@ bool run_on_node(const MountLocation& mount, const NodeLocation& node,
     return false;
   }
   return is_successful;
+}
+
+PathState walk_path(const MountLocation& mount, const NodeLocation& node) {
+  PathState state = PathState::kUnreachable;
+  run_on_node(mount, {.id = kRootNodeId}, [&](int root) {
+    const open_how options = {.flags = O_PATH | O_NOFOLLOW, .resolve = RESOLVE_NO_XDEV};
+    const FileDescriptor file(
+        static_cast<int>(syscall(SYS_openat2, root, node.path.c_str(), &options, sizeof(options))));
+    if (file.is_open() || errno == ESTALE || errno == ELOOP || errno == ENOENT) {
+      const bool is_found = refers_to_node(file, mount.device_number, node.id);
+      state = is_found ? PathState::kFound : PathState::kBusy;
+    }
+    return true;
+  });
+  return state;
+}
+
+bool send_rename(const MountLocation& mount, const DentryRename& rename,
+                 std::atomic<pid_t>& thread_id) {
+  return run_on_node(mount, rename.old_parent, [&](int old_parent) {
+    const FileDescriptor new_parent = open_node(mount, rename.new_parent);
+    thread_id = gettid();
+    return renameat(old_parent, rename.old_name.c_str(), new_parent.get(),
+                    rename.new_name.c_str()) == 0;
+  });
 }
 
 bool stat_until_applied(int descriptor) {

@@ -6,6 +6,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <functional>
 #include <string>
 
@@ -22,6 +23,11 @@ struct MountLocation {
 // other descriptor. Returns false if that fails. It blocks until the mount has served the requests.
 bool run_on_node(const MountLocation& mount, const NodeLocation& node,
                  const std::function<bool(int descriptor)>& action);
+
+// These two use run_on_node. The second stores the id of its thread just before the rename.
+PathState walk_path(const MountLocation& mount, const NodeLocation& node);
+bool send_rename(const MountLocation& mount, const DentryRename& rename,
+                 std::atomic<pid_t>& thread_id);
 
 // These are actions for run_on_node.
 

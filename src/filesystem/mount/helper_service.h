@@ -30,6 +30,26 @@ class HelperService {
     co_return kDone;
   }
 
+  // These two serve Kernel::rename_dentry, and change no name. After EINTR the kernel keeps the
+  // dentry of the name.
+  Task<> look_up_for_rename(Request& request, Name name, FuseNodeId node_id) {
+    const NodePointer node = context_.nodes.find_node(node_id);
+    if (node && node->name == name && context_.nodes.has_name(*node)) {
+      request.send_reply(StatusReply{ENOENT});
+    } else if (!node || !node->has_former_parent(name.parent_id) ||
+               context_.nodes.find_node(name)) {
+      request.send_reply(StatusReply{EINTR});
+    } else if (request.send_reply(EntryReply{node->id, {node->kernel.attributes}})) {
+      ++node->lookup_count;
+    }
+    co_return kDone;
+  }
+  Task<> accept_rename(Request& request, Name new_name, FuseNodeId node_id) {
+    const NodePointer node = context_.nodes.find_node(new_name);
+    request.send_reply(StatusReply{node && node->id == node_id ? 0 : EINTR});
+    co_return kDone;
+  }
+
   // `is_forced` is true for FUSE_SETATTR, which changes nothing.
   Task<> get_attributes(Request& request, FuseNodeId node_id, bool is_forced) {
     KernelInode& kernel = context_.nodes.get_node(node_id)->kernel;

@@ -30,10 +30,15 @@ struct Name {
   }
 };
 
+using ThreadId = uint32_t;
+// The id of every thread outside the mount's PID namespace.
+inline constexpr ThreadId kUnknownThreadId = 0;
+
 // All that the mount knows of a calling process. Its groups and capabilities are unknown.
 struct Caller {
   uint32_t user_id = 0;
   uint32_t group_id = 0;
+  ThreadId thread_id = kUnknownThreadId;
 };
 
 struct StatusReply {
@@ -85,6 +90,22 @@ struct NodeLocation {
   bool has_readers = false;
 };
 
+enum class PathState : uint8_t {
+  // Each directory of the path has its dentry there.
+  kFound,
+  // The kernel could not move a dentry, or the path has changed.
+  kBusy,
+  kUnreachable
+};
+
+struct DentryRename {
+  FuseNodeId node_id = 0;
+  NodeLocation old_parent;
+  std::string old_name;
+  NodeLocation new_parent;
+  std::string new_name;
+};
+
 // The tasks can cause requests that HelperService must answer.
 class Kernel {
  public:
@@ -106,6 +127,10 @@ class Kernel {
   virtual Task<bool> force_attributes(NodeLocation location) = 0;
   // Returns true only if, at some time during the call, no update had the directory's inode lock.
   virtual Task<bool> is_directory_unlocked(NodeLocation location) = 0;
+  // These two move the dentry of a directory. Only the second waits for the kernel's rename lock,
+  // but it needs the permission to write both parents.
+  virtual Task<PathState> look_up_path(NodeLocation location) = 0;
+  virtual Task<> rename_dentry(DentryRename rename) = 0;
 
   // Drops all dentries that no process uses. Returns false if the mount lacks the privilege.
   virtual Task<bool> drop_unused_names() = 0;

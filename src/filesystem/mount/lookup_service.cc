@@ -5,8 +5,8 @@ namespace minitx::mount {
 Task<NodePointer> LookupService::add_node(Name name, Observation observed) {
   co_await evictor_.limit_node_count();
   while (true) {
-    NodePointer node = context_.nodes.add_lookup(name, observed.attributes);
-    if (node->lookup_count == 1) {
+    NodePointer node = context_.nodes.record_name(name, observed.attributes);
+    if (++node->lookup_count == 1) {
       // The kernel has no inode to correct, and a helper that uses a path would wait for this
       // lookup.
       node->inode->record_attributes(observed, context_.clock.get_time());
@@ -20,10 +20,9 @@ Task<NodePointer> LookupService::add_node(Name name, Observation observed) {
 }
 
 EntryReply LookupService::make_entry_reply(Node& node) const {
-  // The repetition of an open must not fail another validation of its name, and no open can
-  // validate a symbolic link that it has followed.
-  const bool is_cacheable =
-      !open_retries_.expects_retry(node.name) && !S_ISLNK(node.inode->attributes.mode);
+  // The kernel may cache only a name that FUSE_OPEN validates, and that request does not show the
+  // rest of its path. The repetition of an open must not fail another validation.
+  const bool is_cacheable = node.is_regular_file() && !open_retries_.expects_retry(node.name);
   const Duration name_timeout = is_cacheable ? context_.options.cache_timeout : Duration::zero();
   if (name_timeout > Duration::zero()) node.is_name_cached = true;
   return {node.id, cache_.make_attributes_reply(node, node.kernel.attributes), name_timeout};
@@ -34,6 +33,7 @@ Task<> LookupService::send_entry(Request& request, Name name, fs::Attributes att
   if (request.has_reply()) co_return kDone;
   const NodePointer node = co_await add_node(std::move(name), request.make_observation(attributes));
   if (!link_target.empty()) node->inode->link_target = std::move(link_target);
+  moves_.expect_retry(request, node);
   if (!request.send_reply(make_entry_reply(*node))) references_.drop_lookups(node, 1);
   co_return kDone;
 }
@@ -84,9 +84,10 @@ Task<std::string> LookupService::retain_inode(Name name, fs::InodeId inode) {
 
 Task<> LookupService::check_shared_node(Name name, fs::Attributes found) {
   NodeTable& nodes = context_.nodes;
-  const NodePointer node = nodes.find_shared_node(name.parent_id, found.inode);
-  if (!node || node->name == name || nodes.find_node(node->name) != node ||
-      (!node->is_directory() && found.link_count > 1)) {
+  const NodePointer node = nodes.find_shared_node(found.inode);
+  // The kernel itself repeats a rename that finds one directory in two parents.
+  if (!node || node->name == name || !nodes.has_name(*node) ||
+      (node->is_directory() ? node->name.parent_id != name.parent_id : found.link_count > 1)) {
     co_return kDone;
   }
   // A rename has the lock of the directory during both of its lookups.
@@ -102,7 +103,9 @@ Task<> LookupService::check_shared_node(Name name, fs::Attributes found) {
 
 Task<> LookupService::look_up(Request& request, Name name) {
   RequestTable& requests = context_.requests;
-  const fs::InodeId directory = context_.nodes.get_node(name.parent_id)->get_inode_id();
+  const NodePointer parent = context_.nodes.get_node(name.parent_id);
+  const fs::InodeId directory = parent->get_inode_id();
+  co_await moves_.finish_moves(request, parent, name.name);
   co_await requests.wait_for_abandoned_updates(make_entry_key(directory, name.name));
   while (true) {
     const Clock::Time start_time = context_.clock.get_time();
@@ -115,6 +118,7 @@ Task<> LookupService::look_up(Request& request, Name name) {
     if (request.has_reply()) co_return kDone;
     if (link_target.ok()) {
       co_await check_shared_node(name, found);
+      if (S_ISDIR(found.mode)) co_await moves_.prevent_cycle(parent, found.inode);
       co_return co_await send_entry(request, std::move(name), found, *std::move(link_target));
     }
     if (link_target.error().number != ESTALE) co_return link_target.error();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "mount/context.h"
+#include "mount/directory_moves.h"
 #include "mount/inode_references.h"
 #include "mount/kernel_cache.h"
 #include "mount/node_evictor.h"
@@ -12,8 +13,12 @@ namespace minitx::mount {
 class LookupService {
  public:
   LookupService(Context& context, KernelCache& cache, InodeReferences& references,
-                OpenRetries& open_retries)
-      : context_(context), cache_(cache), references_(references), open_retries_(open_retries) {}
+                OpenRetries& open_retries, DirectoryMoves& moves)
+      : context_(context),
+        cache_(cache),
+        references_(references),
+        open_retries_(open_retries),
+        moves_(moves) {}
 
   Task<> look_up(Request& request, Name name);
 
@@ -39,6 +44,7 @@ class LookupService {
   KernelCache& cache_;
   InodeReferences& references_;
   OpenRetries& open_retries_;
+  DirectoryMoves& moves_;
   NodeEvictor evictor_ = NodeEvictor(context_);
 };
 

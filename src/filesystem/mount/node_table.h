@@ -1,6 +1,7 @@
 // The node ids that the kernel knows, with their names and inodes.
 #pragma once
 
+#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
@@ -8,6 +9,7 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "fs/mount_interface.h"
 #include "mount/kernel.h"
@@ -44,11 +46,18 @@ struct Node {
   fs::InodeId get_inode_id() const { return inode->attributes.inode; }
   bool is_regular_file() const { return S_ISREG(inode->attributes.mode); }
   bool is_directory() const { return S_ISDIR(inode->attributes.mode); }
+  bool has_former_parent(FuseNodeId parent_id) const {
+    return absl::c_any_of(former_names,
+                          [=](const Name& former) { return former.parent_id == parent_id; });
+  }
 
   FuseNodeId id = 0;
   std::shared_ptr<SharedInode> inode;
   // The name of its last lookup or rename, which it may have lost since.
   Name name;
+  // After a move of a directory by another mount, the names that its dentry may still have.
+  std::vector<Name> former_names;
+  uint64_t move_count = 0;
   KernelInode kernel;
   uint64_t lookup_count = 0;
   // The nodes whose `name` is in this directory.
@@ -69,22 +78,25 @@ using NodePointer = std::shared_ptr<Node>;
 // report success without a request, also when another mount has just made that rename.
 //
 // There are two exceptions. A FIFO or socket has one node, because the kernel connects its users
-// through its own inode. A directory has one for each parent, because the kernel keeps its locks
-// and working directories there. One for all parents would need the kernel's rename lock in a
-// lookup, which fails with ESTALE during any rename between directories.
+// through its own inode. So has a directory, because the kernel keeps its locks and working
+// directories there.
 class NodeTable {
  public:
   explicit NodeTable(const fs::Attributes& root);
 
   const NodePointer& get_node(FuseNodeId id) const { return nodes_.at(id); }
   const absl::flat_hash_map<FuseNodeId, NodePointer>& get_nodes() const { return nodes_; }
-  // These two return null if there is no such node.
+  // These three return null if there is no such node.
+  NodePointer find_node(FuseNodeId id) const;
   NodePointer find_node(const Name& name) const;
-  NodePointer find_shared_node(FuseNodeId parent_id, fs::InodeId inode) const;
+  NodePointer find_shared_node(fs::InodeId inode) const;
+  bool has_name(const Node& node) const;
+  // Returns the nodes from a child of the root down to `node`, or none if one has lost its name.
+  std::vector<NodePointer> list_path_nodes(const Node& node) const;
   NodeLocation get_location(const Node& node) const;
 
-  // Finds or creates the node of `name`, and counts one lookup.
-  NodePointer add_lookup(const Name& name, const fs::Attributes& attributes);
+  // Finds or creates the node of `name`. The caller must count a lookup, or give it a child.
+  NodePointer record_name(const Name& name, const fs::Attributes& attributes);
   // Returns whether the kernel has now forgotten the node. A directory stays in the table while it
   // has children, because an inotify watch keeps a kernel inode but not its parent.
   bool drop_lookups(Node& node, uint64_t lookup_count);
@@ -92,13 +104,7 @@ class NodeTable {
   void remove_name(const Name& name) { ids_by_name_.erase(name); }
 
  private:
-  // The generation, and for a directory the node id of its parent.
-  using SharedKey = std::pair<uint64_t, FuseNodeId>;
-
-  static std::optional<SharedKey> make_shared_key(FuseNodeId parent_id, fs::InodeId inode);
   NodePointer create_node(const fs::Attributes& attributes);
-  bool has_name(const Node& node) const;
-  void erase_keys(const Node& node);
   // Erases the node if it has no lookup and no child, and then its ancestors in the same way.
   void erase_unused_nodes(FuseNodeId id);
   // Does nothing if the table lacks `parent_id`.
@@ -106,7 +112,7 @@ class NodeTable {
 
   absl::flat_hash_map<FuseNodeId, NodePointer> nodes_;
   absl::flat_hash_map<Name, FuseNodeId> ids_by_name_;
-  absl::flat_hash_map<SharedKey, FuseNodeId> shared_ids_;
+  absl::flat_hash_map<uint64_t, FuseNodeId> shared_ids_;  // By generation.
   absl::flat_hash_map<uint64_t, std::shared_ptr<SharedInode>> inodes_by_generation_;
   FuseNodeId next_id_ = kRootNodeId;
 };

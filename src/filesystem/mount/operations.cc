@@ -16,14 +16,19 @@ bool is_helper_request(fuse_req_t request) {
   return get_session_data(request).kernel.is_helper_request(request);
 }
 
+FuseNodeId find_renamed_node_id(fuse_req_t request) {
+  return get_session_data(request).kernel.find_renamed_node_id(request);
+}
+
 // Runs `method(request, arguments...)` of a service as a task.
 template <typename Service, typename... Parameters>
 void dispatch(fuse_req_t handle, Service Server::*service,
               Task<> (Service::*method)(Request&, Parameters...),
               std::type_identity_t<Parameters>... arguments) {
   Server& server = get_session_data(handle).server;
-  const fuse_ctx& caller = *fuse_req_ctx(handle);
-  server.context.requests.start_request(handle, {caller.uid, caller.gid}, [&](Request& request) {
+  const fuse_ctx& ids = *fuse_req_ctx(handle);
+  const Caller caller = {ids.uid, ids.gid, static_cast<ThreadId>(ids.pid)};
+  server.context.requests.start_request(handle, caller, [&](Request& request) {
     return (server.*service.*method)(request, std::move(arguments)...);
   });
 }
@@ -55,6 +60,10 @@ void configure_connection(void* /*user_data*/, fuse_conn_info* connection) {
 void add_name_operations(fuse_lowlevel_ops& operations) {
   static constexpr auto kNames = &Server::names;
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    if (const FuseNodeId node = find_renamed_node_id(request); node != 0) {
+      return dispatch(request, &Server::helpers, &HelperService::look_up_for_rename, {parent, name},
+                      node);
+    }
     if (is_helper_request(request)) {
       return dispatch(request, &Server::helpers, &HelperService::look_up, {parent, name});
     }
@@ -92,6 +101,10 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
   };
   operations.rename = [](fuse_req_t request, fuse_ino_t old_parent, const char* old_name,
                          fuse_ino_t new_parent, const char* new_name, unsigned flags) {
+    if (const FuseNodeId node = find_renamed_node_id(request); node != 0) {
+      return dispatch(request, &Server::helpers, &HelperService::accept_rename,
+                      {new_parent, new_name}, node);
+    }
     dispatch(request, kNames, &NameService::move_name, {old_parent, old_name},
              {new_parent, new_name}, flags);
   };

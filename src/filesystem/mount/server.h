@@ -31,6 +31,7 @@ struct Server {
     }
     context.requests.abandon_requests(context.options.timeout);
     open_retries.erase_expired_retries();
+    moves.erase_expired_retries();
     locks.remove_expired_markers();
     files.poll_files();
   }
@@ -39,13 +40,14 @@ struct Server {
   KernelCache cache = KernelCache(context);
   InodeReferences references = InodeReferences(context);
   OpenRetries open_retries = {context, references};
+  DirectoryMoves moves = DirectoryMoves(context);
 
   HelperService helpers = HelperService(context);
-  AttributeService attributes = {context, cache, references};
+  AttributeService attributes = {context, cache, references, moves};
   DirectoryService directories = DirectoryService(context);
   LockService locks = {context, cache};
   FileService files = {context, cache, references, open_retries, locks};
-  LookupService lookups = {context, cache, references, open_retries};
+  LookupService lookups = {context, cache, references, open_retries, moves};
   NameService names = {context, references, open_retries, lookups, files};
 };
 

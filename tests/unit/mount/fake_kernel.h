@@ -58,6 +58,15 @@ class FakeKernel final : public Kernel {
   Task<bool> is_directory_unlocked(NodeLocation /*location*/) override {
     co_return !has_inode_lock;
   }
+  Task<PathState> look_up_path(NodeLocation location) override {
+    record_event("look_up " + location.path, location.id);
+    co_return path_state;
+  }
+  Task<> rename_dentry(DentryRename rename) override {
+    record_event("rename " + rename.old_parent.path + "/" + rename.old_name, rename.node_id);
+    if (!has_inode_lock) path_state = PathState::kFound;
+    co_return kDone;
+  }
   Task<bool> drop_unused_names() override {
     record_event("drop_unused", kRootNodeId);
     co_return is_privileged;
@@ -80,13 +89,14 @@ class FakeKernel final : public Kernel {
   std::vector<std::string> dropped_names;
   Duration raise_delay = {};
   Duration fetch_delay = {};
+  PathState path_state = PathState::kFound;
   bool accepts_replies = true;
   bool are_nodes_reachable = true;
   bool has_inode_lock = false;
   bool is_privileged = true;
 
  private:
-  void record_event(const char* name, FuseNodeId node_id) {
+  void record_event(const std::string& name, FuseNodeId node_id) {
     events.push_back({name, node_id, server->context.clock.get_time()});
   }
 

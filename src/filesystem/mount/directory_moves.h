@@ -1,0 +1,56 @@
+// Makes the kernel follow a directory that another mount has moved to a new parent.
+//
+// A directory has one node, and so one dentry, which determines its "..". The kernel moves that
+// dentry when a lookup returns the node under another parent. But it only tries the necessary
+// locks. If one is held, even by the same system call, it repeats that call once.
+// journal/mount-directory-moves.md has the alternatives.
+#pragma once
+
+#include <map>
+
+#include "mount/context.h"
+
+namespace minitx::mount {
+
+class DirectoryMoves {
+ public:
+  explicit DirectoryMoves(Context& context) : context_(context) {}
+
+  // Call before the reply to FUSE_GETATTR, which precedes each use of "..". It moves the dentry to
+  // the parent in `attributes`, or fails with ESTALE.
+  Task<> correct_parent(Request& request, NodePointer directory, fs::Attributes attributes);
+  // Call before a lookup in `parent` returns `inode`. If that has been an ancestor of `parent`, the
+  // kernel would fail with ELOOP.
+  Task<> prevent_cycle(NodePointer parent, fs::InodeId inode);
+
+  // Call when `request` has got `node`, or ESTALE because of it.
+  void expect_retry(const Request& request, const NodePointer& node);
+  // Call at each lookup of `name` in `directory`, and with an empty name at FUSE_GETATTR. It
+  // finishes the moves of expect_retry for the same thread, which has no lock if one has failed.
+  Task<> finish_moves(Request& request, NodePointer directory, std::string name);
+  // Call periodically.
+  void erase_expired_retries();
+
+ private:
+  struct Retry {
+    NodePointer node;
+    Clock::Time deadline;
+  };
+
+  // Gives the node and its ancestors their current parents in the node table.
+  Task<> record_current_path(NodePointer node);
+  // Returns std::nullopt if `parent` no longer contains `directory`.
+  Task<std::optional<std::string>> find_name(fs::InodeId parent, fs::InodeId directory);
+  // Moves the dentries of the node and its ancestors to their names in the node table.
+  Task<> move_dentries(NodePointer node, std::shared_ptr<PathState> state);
+  Task<> rename_dentry(NodePointer node);
+  // Starts move_dentries. The wait is short if a request about `request_directory`, which may be
+  // null, can hold a lock that the move needs.
+  Task<PathState> wait_for_move(NodePointer node, NodePointer request_directory);
+  Task<bool> may_hold_lock(NodePointer request_directory);
+
+  Context& context_;
+  std::map<std::pair<ThreadId, FuseNodeId>, Retry> retries_;
+};
+
+}  // namespace minitx::mount
