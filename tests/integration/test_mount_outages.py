@@ -12,7 +12,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import run_program, wait_until
 from mounts import (
     assert_io_error,
@@ -302,32 +301,6 @@ def test_a_write_at_the_end_can_be_repeated_after_its_timeout(single_node, tmp_p
             assert repeat_call() in [0, errno.EIO]
             wait_until(lambda: repeat_call() == 0, "the success of the write")
             assert retry_after_timeout(os.pread, file.fileno(), 100, 0) == b"oldend"
-
-
-def test_a_timed_out_write_overwrites_no_later_write_of_another_mount(single_node, tmp_path):
-    """The node resumes with both requests in its sockets, and can serve either one first."""
-    left, right = tmp_path / "left/file", tmp_path / "right/file"
-    node_pid, values = single_node.get_primary(0)["pid"], set()
-    with (
-        mount_file_system(single_node, right.parent),
-        mount_file_system(single_node, left.parent, "--timeout", "1s"),
-        open(right, "w+b") as other,
-        retry_after_timeout(open, left, "r+b") as local,
-        ThreadPoolExecutor(1) as executor,
-    ):
-        os.write(other.fileno(), b"old")
-        retry_after_timeout(os.fstat, local.fileno())
-        for _ in range(3):
-            retry_after_timeout(os.pwrite, local.fileno(), b"old", 0)
-            os.fstat(other.fileno())
-            with pause_process(node_pid):
-                assert_io_error(os.pwrite, local.fileno(), b"one", 0)
-                later_write = start_blocked_call(executor, os.pwrite, other.fileno(), b"two", 0)
-            assert later_write.result() == 0
-            values.add(retry_after_timeout(os.pread, local.fileno(), 3, 0))
-    assert values <= {b"one", b"two"}
-    with expect_known_bug("OPEN4", is_race=True):
-        assert values == {b"two"}
 
 
 def test_a_timed_out_write_blocks_no_later_lock_on_another_node(start_cluster, tmp_path):

@@ -43,7 +43,14 @@ void count_update(Transaction& transaction, InodeId id, int64_t delta, int64_t l
   static_assert(offsetof(Inode, update_count) == offsetof(Inode, block_count) + sizeof(uint32_t));
   const Field field = id.get_type() == S_IFDIR ? MINITX_INODE_FIELD(id, directory)
                                                : MINITX_INODE_FIELD(id, block_count);
-  transaction.add(field, low_delta + (delta << 32));
+  expect_update_count(transaction, id);
+  // A concurrent read may have cached the new count already, and a guess above the real count could
+  // match after a later update.
+  if (transaction.get_volume().state.is_mount) {
+    transaction.add_uncached(field.get_address(), low_delta + (delta << 32));
+  } else {
+    transaction.add(field, low_delta + (delta << 32));
+  }
   transaction.mark_as_cancellable();
 }
 
@@ -166,6 +173,13 @@ void expect_min_size(Transaction& transaction, InodeId id, const Inode& inode, u
   uint64_t mask = 0;
   while (mask < min_size) mask |= std::bit_floor(inode.size & ~mask);
   expect_size(transaction, id, inode, mask);
+}
+
+void expect_update_count(Transaction& transaction, InodeId id) {
+  if (!transaction.get_volume().state.is_mount) return;
+  const Field field = id.get_type() == S_IFDIR ? MINITX_INODE_FIELD(id, directory.update_count)
+                                               : MINITX_INODE_FIELD(id, update_count);
+  transaction.expect_at_commit(field, sizeof(Inode::update_count), sizeof(Inode));
 }
 
 Task<Inode> commit_and_read_inode(Transaction& transaction, InodeId id,

@@ -36,6 +36,9 @@ Task<bool> expect_live_inode(Transaction& transaction, InodeId id);
 void expect_size(Transaction& transaction, InodeId id, const Inode& inode,
                  uint64_t mask = UINT64_MAX);
 void expect_min_size(Transaction& transaction, InodeId id, const Inode& inode, uint64_t min_size);
+// On a mount, expects the cached update count. A mount can answer a call whose update is still in
+// flight, and that update must not commit after a later one of another client.
+void expect_update_count(Transaction& transaction, InodeId id);
 
 // Adds a read of the inode, commits, and caches and returns the inode as the commit has left it.
 // Stores the bytes of the transaction's other reads in `other_reads`, unless that is null.

@@ -32,6 +32,7 @@ Task<UnlinkedInode> drop_last_link(Transaction& transaction, InodeId id, const I
                       view_bytes(id.generation | kUnlinkedFlag));
   } else {
     transaction.expect(MINITX_INODE_FIELD(id, reference_count), view_bytes(inode.reference_count));
+    expect_update_count(transaction, id);
     const bool is_freed = co_await free_inode(transaction, id, inode);
     if (is_freed) co_return std::nullopt;
   }

@@ -280,6 +280,12 @@ void Transaction::record_unknown_outcome() {
 }
 
 Task<TransactionResult> Transaction::commit() {
+  for (const DeferredCompare& compare : deferred_compares_) {
+    const ByteView object = co_await load(compare.field.object, compare.object_length);
+    expect_guess(compare.field.object, compare.field,
+                 object.substr(compare.field.offset, compare.length));
+  }
+  deferred_compares_.clear();
   append_bitmap_items();
   if (is_fence_missing()) co_await append_fence_compare();
   Cancellation* cancellation = nullptr;

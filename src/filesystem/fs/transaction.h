@@ -10,6 +10,7 @@
 
 #include <span>
 #include <type_traits>
+#include <vector>
 
 #include "fs/errors.h"
 #include "fs/volume.h"
@@ -74,6 +75,10 @@ class Transaction {
   void expect_guess(uint64_t key, Field field, ByteView expected, ByteView mask = {});
   // Compares bits of an uncached bitmap of an external pool.
   void expect_pool_bits(Field field, ByteView expected, ByteView mask);
+  // Makes commit load the object, and expect `length` bytes of it.
+  void expect_at_commit(Field field, size_t length, size_t object_length) {
+    deferred_compares_.push_back({field, length, object_length});
+  }
   // Declares that expect_guess takes the uncached object under `key` for `length` zeros. It enters
   // the cache only if that is wrong.
   void guess_zeros(uint64_t key, size_t length) { zero_guesses_.emplace_back(key, length); }
@@ -140,6 +145,11 @@ class Transaction {
     uint32_t data_position;
     uint32_t data_length;
   };
+  struct DeferredCompare {
+    Field field;
+    size_t length;
+    size_t object_length;
+  };
   struct TableBits {
     Table table;
     BitmapBits bits;
@@ -181,6 +191,7 @@ class Transaction {
   size_t confirmed_guard_count_ = 0;
   absl::InlinedVector<Guard, 12> guards_;  // One for each compare item.
   absl::InlinedVector<std::pair<uint64_t, size_t>, 2> zero_guesses_;
+  std::vector<DeferredCompare> deferred_compares_;
   absl::InlinedVector<CacheUpdate, 8> cache_updates_;
   absl::InlinedVector<char, 512> cache_data_;
   absl::InlinedVector<TableBits, 3> claims_;

@@ -38,6 +38,12 @@ class MemoryCluster::MemorySession : public Session {
       TransactionResult result;
       if (get_rollback_notice()) {
         result.status = {StatusCode::kRollback, "injected"};
+      } else if (cluster_.holds_updates &&
+                 std::ranges::count(transaction.get_items(), ItemKind::kAdd,
+                                    &Minitransaction::Item::kind) > 0) {
+        cluster_.held_update = transaction;
+        result.status = {StatusCode::kOutcomeUnknown, "injected"};
+        outcomes_[id] = result;
       } else if (is_probe_of_unknown_address(transaction)) {
         result.status = {StatusCode::kInvalidArgument, "unknown address"};
       } else if (cluster_.draw(cluster_.abort_probability) ||

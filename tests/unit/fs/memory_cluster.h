@@ -45,6 +45,10 @@ class MemoryCluster : public Client {
   bool withholds_outcomes = false;
   // That query has no result while this is set.
   bool delays_outcomes = false;
+  // While this is set, a minitransaction with an add item is not executed but stored in
+  // `held_update`, and its outcome is unknown.
+  bool holds_updates = false;
+  Minitransaction held_update;
   // The result of the next wait_until_durable.
   Status next_durability_status;
   // A minitransaction with an item on one of these fails with kAborted.

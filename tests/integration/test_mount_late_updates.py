@@ -1,0 +1,56 @@
+"""An update whose call has failed reaches its node after a later update of another mount."""
+
+import contextlib
+import os
+import types
+
+import pytest
+from local_cluster import MINITX, run_minitx, run_program
+from mounts import assert_io_error, mount_file_system, requires_fuse, retry_after_timeout
+
+from promises.network import Network, can_create_namespaces
+
+pytestmark = requires_fuse
+
+
+@pytest.fixture
+def separable_files(tmp_path):
+    """Descriptors of one file on two mounts, and a context that cuts the first mount off."""
+    if not can_create_namespaces():
+        pytest.skip("cannot create a network namespace")
+    directory = tmp_path / "cluster"
+    cluster = types.SimpleNamespace(cluster_file=directory / "cluster.toml")
+    with contextlib.ExitStack() as stack:
+        network = stack.enter_context(contextlib.closing(Network(2)))
+        client, server = network.hosts
+        on_client, on_server = (
+            ["nsenter", f"--net=/run/netns/{host.namespace}"] for host in network.hosts
+        )
+        run_minitx("init", "--dir", directory, "--nodes", 1, "--replicas", 1,
+                   "--hosts", server.address, "--data-root", directory)
+        stack.callback(run_program, *on_server, MINITX, "down", "--dir", directory)
+        run_program(*on_server, MINITX, "up", "--dir", directory, "--format")
+        left, right = tmp_path / "left", tmp_path / "right"
+        stack.enter_context(mount_file_system(cluster, right, prefix=on_server))
+        options = ["--timeout", "1s", "--client-timeout", "1000s"]
+        stack.enter_context(mount_file_system(cluster, left, *options, prefix=on_client))
+        (right / "file").write_bytes(b"old")
+        local, other = (
+            stack.enter_context(retry_after_timeout(open, root / "file", "r+b")).fileno()
+            for root in [left, right]
+        )
+        yield local, other, network.drop_packets([(client, server)])
+
+
+@pytest.mark.parametrize("call", [(os.pwrite, b"one", 0), (os.ftruncate, 1), (os.utime, (1, 1))])
+def test_a_timed_out_update_undoes_no_later_write_of_another_mount(separable_files, call):
+    local, other, partition = separable_files
+    function, *arguments = call
+    # TCP delivers the update after the partition.
+    with partition:
+        assert_io_error(function, local, *arguments)
+        os.pwrite(other, b"two", 0)
+        expected = os.fstat(other)
+    # This read waits for the outcome of the update.
+    assert retry_after_timeout(os.pread, local, 3, 0) == b"two"
+    assert os.fstat(other) == expected

@@ -1,0 +1,65 @@
+#include "mount_fixture.h"
+
+namespace minitx::mount {
+namespace {
+
+// Another mount has moved "directory" to "outer/parent/moved".
+class DirectoryMovesTest : public MountFixture {
+ protected:
+  DirectoryMovesTest() {
+    caller_.thread_id = 1;
+    run_task(fs_->rename(root_, "directory", parent_, "moved"));
+  }
+
+  fs::InodeId directory_ = create_directory(root_, "directory");
+  fs::InodeId parent_ = create_directory(create_directory(root_, "outer"), "parent");
+  FuseNodeId node_id_ = get_node_id("directory");
+};
+
+TEST_F(DirectoryMovesTest, OnlyTheFirstRequestForAttributesLooksUpTheNewPath) {
+  EXPECT_EQ(get_error_number(get_attributes(node_id_)), 0);
+  EXPECT_EQ(get_error_number(get_attributes(node_id_)), 0);
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("look_up ./outer/parent/moved"));
+  forget_node(node_id_);
+  EXPECT_EQ(server_.context.nodes.get_nodes().size(), 1);
+}
+
+TEST_F(DirectoryMovesTest, ARenameOfTheDentryAvoidsTheNameOfAnotherNode) {
+  create_directory(root_, "directory");
+  look_up("directory");
+  kernel_.path_state = PathState::kBusy;
+  EXPECT_EQ(get_error_number(get_attributes(node_id_)), 0);
+  EXPECT_THAT(kernel_.take_event_names(), testing::Contains("rename ./directory~"));
+}
+
+TEST_F(DirectoryMovesTest, APossibleLockHolderGetsEstaleAndOnlyItsRetryWaits) {
+  kernel_.path_state = PathState::kBusy;
+  kernel_.has_inode_lock = true;
+  EXPECT_EQ(get_error_number(get_attributes(node_id_)), ESTALE);
+  const Call& retry = start_call(server_.lookups, &LookupService::look_up, make_name("outer"));
+  caller_.thread_id = 2;
+  const Call& other = start_call(server_.lookups, &LookupService::look_up, make_name("outer"));
+  run_for(1s);
+  EXPECT_FALSE(retry.reply);
+  EXPECT_TRUE(other.reply);
+  kernel_.has_inode_lock = false;
+  run_for(100ms);
+  EXPECT_TRUE(retry.reply);
+}
+
+TEST_F(DirectoryMovesTest, WithoutHelpersTheDirectoryIsStaleUntilItsLookup) {
+  kernel_.path_state = PathState::kUnreachable;
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(get_error_number(get_attributes(node_id_)), ESTALE);
+  }
+  FuseNodeId id = kRootNodeId;
+  for (const char* name : {"outer", "parent", "moved"}) {
+    const Reply reply = run_call(server_.lookups, &LookupService::look_up, Name{id, name});
+    id = std::get<EntryReply>(reply).node_id;
+  }
+  EXPECT_EQ(id, node_id_);
+  EXPECT_EQ(get_error_number(get_attributes(node_id_)), 0);
+}
+
+}  // namespace
+}  // namespace minitx::mount
