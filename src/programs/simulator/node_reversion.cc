@@ -14,6 +14,10 @@ namespace {
 // The bound of docs/guarantees.md, with a margin for slow syncs.
 constexpr Duration kPeerLogTime = 300ms;
 constexpr Duration kMaxPeerStartDelay = 500ms;
+// An idle client has replaced a silent connection to a manager or a proxy by then.
+constexpr Duration kResubscriptionTime = 15s;
+
+enum class Witness : uint8_t { kStore, kPeer, kClient };
 
 constexpr std::string_view kOldDiskReason = "the data directory is old";
 
@@ -35,16 +39,24 @@ class NodeReversion : FaultScript {
     for (ReplicaHost* host : replicas_) {
       old_last_lsn_ = std::max(old_last_lsn_, host->get_replica()->get_status().last_lsn);
     }
-    const bool uses_peer = !peers_.empty() && state_.random.draw_chance(0.6);
-    if (!(uses_peer ? inform_only_peer() : inform_only_store())) return start_hosts(managers_);
+    const Witness witness = !peers_.empty() && state_.random.draw_chance(0.5)
+                                ? Witness::kPeer
+                                : state_.random.draw_choice({Witness::kStore, Witness::kClient});
+    const bool is_informed = witness == Witness::kPeer    ? inform_only_peer()
+                             : witness == Witness::kStore ? inform_only_store()
+                                                          : inform_client();
+    if (!is_informed) return start_hosts(managers_);
 
-    spdlog::debug("revert disks of node {}: uses_peer={}", node_id_, uses_peer);
+    spdlog::debug("revert disks of node {}: witness={}", node_id_, static_cast<int>(witness));
+    // The clients would testify too.
+    if (witness != Witness::kClient) std::ranges::for_each(clients_.get_hosts(), &Host::pause);
     crash_hosts(replicas_);
     const Snapshots current_disks = take_snapshots(replicas_);
     restore_snapshots(replicas_, old_disks);
     start_hosts(managers_);
+    if (witness == Witness::kClient) state_.world.run_for(kResubscriptionTime);
     start_hosts(replicas_);
-    if (uses_peer) {
+    if (witness == Witness::kPeer) {
       state_.world.run_for(state_.random.draw_choice<Duration>({0ms, 10ms, kMaxPeerStartDelay}));
       start_hosts(peers_);
     } else {
@@ -57,6 +69,7 @@ class NodeReversion : FaultScript {
     restore_snapshots(replicas_, current_disks);
     start_hosts(replicas_);
     start_hosts(peers_);
+    if (witness != Witness::kClient) std::ranges::for_each(clients_.get_hosts(), &Host::resume);
   }
 
  private:
@@ -93,6 +106,20 @@ class NodeReversion : FaultScript {
       crash_hosts(peers_);
     }
     return true;
+  }
+
+  // Another node may know of the update too.
+  bool inform_client() {
+    crash_hosts(managers_);
+    const EventIndex first_event = state_.history.event_count;
+    const auto is_missing = [&](const Operation& operation) {
+      return operation.submit_event > first_event && operation.is_committed() &&
+             operation.is_durable && operation.receipt_node_ids.contains(node_id_);
+    };
+    missing_lsn_ = old_last_lsn_ + 1;
+    clients_.start_burst(state_.scenario.burst_operation_count);
+    return wait_until([&] { return std::ranges::any_of(state_.history.operations, is_missing); },
+                      kPreconditionTimeout);
   }
 
   bool needs_operator(std::string_view reason_prefix) const {

@@ -38,6 +38,7 @@ inline const std::map<std::string, SafetyRule> kSafetyRulesByName = {
     {"stored_membership", SafetyRule::kStoredMembership},
     {"synced_membership", SafetyRule::kSyncedMembership},
     {"peer_consultation", SafetyRule::kPeerConsultation},
+    {"client_consultation", SafetyRule::kClientConsultation},
     {"stored_persisted_lsn", SafetyRule::kStoredPersistedLsn},
     {"persist_log_before_checkpoint", SafetyRule::kPersistLogBeforeCheckpoint},
     {"restored_aborts", SafetyRule::kRestoredAborts},

@@ -109,6 +109,7 @@ const std::map<std::string, std::string> kProfilesByRule = {
     {"stored_membership", "manager_state"},
     {"synced_membership", "manager_state"},
     {"peer_consultation", "old_disks"},
+    {"client_consultation", "old_disks"},
     {"stored_persisted_lsn", "old_disks"},
     {"persist_log_before_checkpoint", "checkpoints"},
     {"restored_aborts", "backup"},
