@@ -71,6 +71,10 @@ void add_witness(const StoreEvidence& evidence, MergedEvidence& merged) {
       add_persisted_lsn(known.node_id, known.durable_vote_lsn, merged);
     }
   }
+  for (const auto& [node_id, position] : evidence.positions) {
+    if (node_id < merged.nodes.size())
+      merged.nodes[node_id].persisted_positions.push_back(position);
+  }
   for (const ReplicaWatermark& watermark : evidence.watermarks) {
     if (watermark.node_id >= merged.nodes.size() || watermark.replica_index >= kMaxReplicaCount) {
       continue;

@@ -16,7 +16,8 @@ struct NodeEvidence {
   std::vector<const SourceSummary*> sources;
   // Some source has seen each of these records as persisted, and no loss acceptance covers them.
   std::set<Lsn> persisted_lsns;
-  // See CopyRecord::watermark_lsns.
+  // See CopyRecord.
+  std::vector<PersistedPosition> persisted_positions;
   std::array<Lsn, kMaxReplicaCount> watermark_lsns{};
   // Half of the managers have stored the last persisted LSN of the node's latest primary.
   bool is_persisted_lsn_final = false;

@@ -7,6 +7,7 @@
 #include "manager/election.h"
 #include "manager/old_disk_detector.h"
 #include "protocol/data_loss.h"
+#include "replica/fork_detector.h"
 #include "storage/log_index.h"
 
 namespace minitx {
@@ -21,12 +22,25 @@ bool has_valid_image(const SurvivingLog& log) {
   return log.source->copy.damaged_ranges.empty() && !has_fuzzy_image(log);
 }
 
-bool have_diverged_terms(const SurvivingLog& left, const SurvivingLog& right) {
-  return have_diverged(left.source->copy.terms, right.source->copy.terms);
+ForkDetector load_fork_detector(const SourceSummary& source) {
+  ForkDetector detector(compute_replica_id(source.address));
+  // summarize_source has encoded the state.
+  std::ignore = detector.restore_state(source.copy.digest_state);
+  return detector;
+}
+
+bool have_diverged_logs(const SurvivingLog& left, const SurvivingLog& right) {
+  const ForkDetector left_detector = load_fork_detector(*left.source);
+  const ForkDetector right_detector = load_fork_detector(*right.source);
+  return have_diverged(left.source->copy.terms, right.source->copy.terms) ||
+         std::ranges::any_of(left.ballot_ends, [&](Lsn lsn) {
+           return left_detector.get_digests().contradicts(
+               right_detector.get_digests().find_position(right.find_record_up_to(lsn)));
+         });
 }
 
 bool has_all_data_of(const SurvivingLog& log, const SurvivingLog& other) {
-  return !have_diverged_terms(log, other) && std::ranges::all_of(other.ballot_ends, [&](Lsn lsn) {
+  return !have_diverged_logs(log, other) && std::ranges::all_of(other.ballot_ends, [&](Lsn lsn) {
     return get_lsn_index(lsn) == 0 || log.has_record(lsn);
   });
 }
@@ -127,9 +141,9 @@ class SourceChooser {
                       node_id_, reasons);
   }
 
-  // Returns whether `log` has a persisted data record that `other` lacks, or diverged terms.
+  // Returns whether `log` has a persisted data record that `other` lacks, or has diverged from it.
   bool has_other_history(const SurvivingLog& log, const SurvivingLog& other) const {
-    return have_diverged_terms(log, other) ||
+    return have_diverged_logs(log, other) ||
            std::ranges::any_of(node_.persisted_lsns, [&](Lsn persisted_lsn) {
              const Lsn lsn = log.find_record_up_to(persisted_lsn);
              return get_lsn_index(lsn) != 0 && !other.has_record(lsn);
@@ -187,6 +201,12 @@ class SourceChooser {
       problems.push_back(
           fmt::format("the log lacks persisted records: last_lsn={:#x} persisted_lsn={:#x}",
                       chosen.get_last_lsn(), *missing_lsn));
+    }
+    ForkDetector detector = load_fork_detector(*chosen.source);
+    detector.check_persisted_positions(node_.persisted_positions, /*is_voter=*/false);
+    if (detector.get_conflict_lsn() != 0) {
+      problems.push_back(fmt::format("the log differs from persisted records: conflict_lsn={:#x}",
+                                     detector.get_conflict_lsn()));
     }
     if (!has_quorum(chosen) && is_rule_enabled(SafetyRule::kSalvageQuorum)) {
       problems.push_back(fmt::format(

@@ -55,9 +55,9 @@ Status StoredCopy::check_fingerprint(uint64_t expected_fingerprint) const {
                     disk_->get_directory());
 }
 
-Status StoredCopy::restore_snapshot(NodeState& state) const {
+Status StoredCopy::restore_snapshot(NodeState& state, ByteView* log_state) const {
   if (manifest_.anchor.checkpoint_lsn == 0) return {};
-  return state.restore_snapshot(manifest_.snapshot);
+  return state.restore_snapshot(manifest_.snapshot, log_state);
 }
 
 Status StoredCopy::replay_records(Lsn last_lsn, RecordVisitor visitor) const {

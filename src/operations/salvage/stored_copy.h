@@ -28,7 +28,7 @@ class StoredCopy {
   uint64_t compute_fingerprint() const;
   Status check_fingerprint(uint64_t expected_fingerprint) const;
 
-  Status restore_snapshot(NodeState& state) const;
+  Status restore_snapshot(NodeState& state, ByteView* log_state = nullptr) const;
   // Visits the records after the checkpoint, up to `last_lsn`.
   Status replay_records(Lsn last_lsn, RecordVisitor visitor) const;
 

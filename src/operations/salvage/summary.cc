@@ -6,6 +6,7 @@
 #include "manager/file_state_store.h"
 #include "manager/state_copy.h"
 #include "replica/directory_release.h"
+#include "replica/fork_detector.h"
 #include "salvage/attempt_tracker.h"
 #include "salvage/stored_copy.h"
 #include "storage/run_writer.h"
@@ -62,10 +63,14 @@ StatusOr<SourceSummary> summarize_replica(const ClusterProcess& process, Disk& d
   const Manifest& manifest = copy.get_manifest();
   DiscardingImage image;
   NodeState state(node_id, image);
-  MINITX_RETURN_IF_ERROR(copy.restore_snapshot(state));
+  ByteView digest_state;
+  MINITX_RETURN_IF_ERROR(copy.restore_snapshot(state, &digest_state));
+  ForkDetector detector(compute_replica_id(process.address));
+  MINITX_RETURN_IF_ERROR(detector.restore_state(digest_state));
   AttemptTracker tracker(node_id, state, copy.get_persisted_lsn(),
                          options.max_closed_attempt_count);
   MINITX_RETURN_IF_ERROR(copy.replay_records(copy.get_last_lsn(), [&](Lsn lsn, ByteView payload) {
+    detector.get_digests().add_record(lsn, payload);
     return tracker.apply_record(lsn, payload);
   }));
 
@@ -78,6 +83,7 @@ StatusOr<SourceSummary> summarize_replica(const ClusterProcess& process, Disk& d
       .ballot_ends = copy.get_ballot_ends(),
       .consistent_lsn = manifest.consistent_lsn,
       .terms = state.get_terms(),
+      .digest_state = detector.serialize_state(0),
       .image_bytes = image.get_size(),
       .export_bytes = estimate_export_bytes(manifest, image),
       .attempts = tracker.take_attempts(),
@@ -127,6 +133,9 @@ StatusOr<SourceSummary> summarize_manager_state(const ClusterProcess& process, S
     evidence.known_lsns.push_back({node_id, record.persisted_lsn});
     for (uint32_t index = 0; index < record.copies.watermark_lsns.size(); ++index) {
       evidence.watermarks.push_back({node_id, index, record.copies.watermark_lsns[index]});
+    }
+    for (const PersistedPosition& position : record.copies.persisted_positions) {
+      evidence.positions.push_back({node_id, position});
     }
     summary.finished_ballots.push_back(
         record.own_ballot == record.ballot ? record.copies.finished_ballot : 0);

@@ -56,6 +56,8 @@ struct CopySummary {
   // See Manifest::consistent_lsn.
   Lsn consistent_lsn = 0;
   std::vector<PrimaryTerm> terms;
+  // ForkDetector::serialize_state at the end of the log.
+  Bytes digest_state;
   uint64_t image_bytes = 0;
   // The approximate size of an export of the copy.
   uint64_t export_bytes = 0;
@@ -68,8 +70,8 @@ struct CopySummary {
   // The encoding of each LocalCommit after the copy's own persisted LSN. They are many, and the
   // plan decodes only those of an incomplete node.
   Bytes local_commits;
-  MINITX_FIELDS(fingerprint, has_other_address, ballot_ends, consistent_lsn, terms, image_bytes,
-                export_bytes, damaged_ranges, attempts, unlisted_lsn, local_commits)
+  MINITX_FIELDS(fingerprint, has_other_address, ballot_ends, consistent_lsn, terms, digest_state,
+                image_bytes, export_bytes, damaged_ranges, attempts, unlisted_lsn, local_commits)
 
   Lsn get_last_lsn() const { return ballot_ends.empty() ? 0 : ballot_ends.back(); }
 };

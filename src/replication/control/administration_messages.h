@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/control_messages.h"
+#include "control/log_position.h"
 #include "control/replica_status.h"
 #include "control/wait_kind.h"
 #include "protocol/handshake.h"
@@ -157,6 +158,13 @@ struct ReplicaWatermark {
   MINITX_FIELDS(node_id, replica_index, lsn)
 };
 
+// An element of CopyRecord::persisted_positions.
+struct NodePosition {
+  NodeId node_id = 0;
+  PersistedPosition persisted;
+  MINITX_FIELDS(node_id, persisted)
+};
+
 // From a manager: stored state that the leader may lack. The leader stores it
 // together with the persisted LSNs from a new poll of the replicas, and answers with ClusterStatus.
 struct StoreEvidence {
@@ -165,7 +173,8 @@ struct StoreEvidence {
   std::vector<KnownLsn> known_lsns;
   std::vector<Membership> memberships;
   std::vector<ReplicaWatermark> watermarks;
-  MINITX_FIELDS(failure_entries, known_lsns, memberships, watermarks)
+  std::vector<NodePosition> positions;
+  MINITX_FIELDS(failure_entries, known_lsns, memberships, watermarks, positions)
 };
 
 // Adds managers to the only one. See Membership::has_pending_managers.

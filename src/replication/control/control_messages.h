@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "control/log_position.h"
 #include "control/replica_status.h"
 #include "protocol/handshake.h"
 #include "protocol/primary_term.h"
@@ -49,19 +50,21 @@ struct Report {
   bool requests_hand_over = false;
   // Of a follower with requests_hand_over: it forms a majority with the followers that it reaches.
   bool reaches_follower_majority = false;
-  // The persisted LSN at the last CurrentBallot. Unlike the log, a process with reverted memory
-  // cannot advance it before the manager has answered.
-  Lsn heartbeat_lsn = 0;
-  // The primary's heartbeat_lsn was below one that it had reported in this ballot.
-  bool is_memory_reverted = false;
+  // The positions of status.last_lsn and status.persisted_lsn, if their digests are known.
+  LogPosition last_position;
+  PersistedPosition persisted_position;
+  // Positions from CurrentBallot and from earlier reports that the log does not contradict.
+  std::vector<LogPosition> checked_positions;
+  // Another server knows a position at this LSN that the log excludes. 0 if there is none.
+  Lsn conflict_lsn = 0;
   // A persisted record that a voter has synced, or 0. Only a disk fault can remove it from that
   // log.
   Lsn watermark_lsn = 0;
   // The number of managers that answer the replica's probes, or 0 if there is only one manager.
   uint32_t answering_manager_count = 0;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
-                reaches_follower_majority, heartbeat_lsn, is_memory_reverted, watermark_lsn,
-                answering_manager_count)
+                reaches_follower_majority, last_position, persisted_position, checked_positions,
+                conflict_lsn, watermark_lsn, answering_manager_count)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
@@ -72,21 +75,20 @@ struct CurrentBallot {
   bool is_confirmed = false;
   // The logs of a majority have diverged from the receiver's, which may therefore be replaced.
   bool diverges_from_majority = false;
-  // The highest Report::heartbeat_lsn that the receiver has sent as a serving primary. The receiver
-  // compares it, because the manager cannot tell a delayed report from that of a reverted process.
-  Lsn heartbeat_lsn = 0;
-  // The persisted LSNs above heartbeat_lsn that the receiver has reported as a serving primary, and
-  // the watermark that it has reported to an earlier leader.
-  std::vector<Lsn> reported_lsns;
-  MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, heartbeat_lsn, reported_lsns)
+  // The receiver compares these with its log.
+  std::vector<PersistedPosition> persisted_positions;
+  MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, persisted_positions)
 };
 
-// Makes the receiver the primary of `ballot`, if its log still ends at `last_lsn`.
+// Makes the receiver the primary of `ballot`, if its log still ends at `last_lsn` and
+// contradicts none of `positions`.
 struct Promote {
   static constexpr MessageType kType = 131;
   Ballot ballot = 0;
   Lsn last_lsn = 0;
-  MINITX_FIELDS(ballot, last_lsn)
+  // The positions that are persisted, or may be.
+  std::vector<LogPosition> positions;
+  MINITX_FIELDS(ballot, last_lsn, positions)
 };
 
 // Asks the primary of `ballot` to replicate its whole log and resign. The next ballot is stored,

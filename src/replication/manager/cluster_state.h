@@ -17,6 +17,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/log_position.h"
 #include "manager/state_store.h"
 #include "protocol/handshake.h"
 
@@ -28,8 +29,9 @@ struct CopyRecord {
   std::vector<Lsn> watermark_lsns;
   // BallotRecord::persisted_lsn covers every persisted record of this ballot.
   Ballot finished_ballot = 0;
+  std::vector<PersistedPosition> persisted_positions;  // See persisted_positions.h.
   bool operator==(const CopyRecord&) const = default;
-  MINITX_FIELDS(watermark_lsns, finished_ballot)
+  MINITX_FIELDS(watermark_lsns, finished_ballot, persisted_positions)
 };
 
 struct BallotRecord {

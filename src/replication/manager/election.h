@@ -15,7 +15,7 @@ enum class CopyState : uint8_t {
   kUnfenced,   // The replica is connected, but its log is not final yet.
   kDestroyed,  // An operator has confirmed the loss of an absent, empty or reverted copy.
   kEmpty,
-  kReverted,  // The log ends below the replica's watermark.
+  kReverted,  // The log ends below the replica's watermark, or has a Report::conflict_lsn.
   kDiverged,
   kIntact,
 };

@@ -69,6 +69,12 @@ void EvidenceReporter::preserve_evidence(const StateValues& snapshot) {
     const Lsn new_lsn = new_record.persisted_lsn;
     collect_watermarks(node_id, old_state->ballots[node_id].copies.watermark_lsns,
                        new_record.copies.watermark_lsns, evidence.watermarks);
+    for (const PersistedPosition& position :
+         old_state->ballots[node_id].copies.persisted_positions) {
+      if (std::ranges::count(new_record.copies.persisted_positions, position) == 0) {
+        evidence.positions.push_back({node_id, position});
+      }
+    }
     if (lsn > new_lsn || (lsn < new_lsn && is_data_loss(new_state->failure_log, node_id, lsn))) {
       evidence.known_lsns.push_back({node_id, lsn});
     }

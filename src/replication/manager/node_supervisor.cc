@@ -42,7 +42,7 @@ NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Sc
       host_(host),
       is_inherited_(is_inherited && is_rule_enabled(SafetyRule::kBallotConfirmation)),
       replicas_(get_config().replicas.size()),
-      histories_(replicas_.size()),
+      failure_counts_(replicas_.size()),
       announced_ballot_(get_stored_ballot()),
       ballot_confirmation_(is_inherited_ ? Confirmation::kMissing : Confirmation::kStored),
       lag_sample_time_(scheduler.get_time()),
@@ -52,11 +52,8 @@ NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Sc
   witnesses.add_node(node_id, is_inherited);
   if (!is_inherited_) witnesses.confirm_state(node_id);
   detector.add_node(node_id);
-  // The stored LSNs stand in for the reports that earlier leaders have received.
+  // The stored LSN stands in for the reports that earlier leaders have received.
   primary_persisted_lsn_ = detector.get_persisted_lsn(node_id);
-  for (size_t index = 0; index < histories_.size(); ++index) {
-    histories_[index].reported_lsns = {detector.get_watermark(node_id, index)};
-  }
 }
 
 const NodeConfig& NodeSupervisor::get_config() const {
@@ -181,10 +178,10 @@ void NodeSupervisor::send_ballot(size_t index) {
   std::vector<const Report*> reports;
   reports.reserve(replicas_.size());
   for (const ReplicaView& replica : replicas_) reports.push_back(&replica.report);
-  replicas_[index].channel->send(
-      CurrentBallot{announced_ballot_, ballot_confirmation_ == Confirmation::kStored,
-                    diverges_from_majority(*reports[index], reports),
-                    histories_[index].heartbeat_lsn, histories_[index].reported_lsns});
+  replicas_[index].channel->send(CurrentBallot{announced_ballot_,
+                                               ballot_confirmation_ == Confirmation::kStored,
+                                               diverges_from_majority(*reports[index], reports),
+                                               detector_.get_persisted_positions(node_id_)});
 }
 
 void NodeSupervisor::handle_stored_ballot() {
@@ -287,10 +284,11 @@ void NodeSupervisor::await_grace_period() {
 
 void NodeSupervisor::promote_replica(size_t index) {
   const auto open = std::get<OpenBallot>(std::exchange(election_, Promotion{index}));
-  replicas_[index].channel->send(Promote{open.ballot, replicas_[index].report.status.last_lsn});
+  replicas_[index].channel->send(
+      Promote{open.ballot, replicas_[index].report.status.last_lsn, list_required_positions()});
   witnesses_.stop_polling(node_id_);
-  ++histories_[index].failure_count;
-  if (open.suspect_index) ++histories_[*open.suspect_index].failure_count;
+  ++failure_counts_[index];
+  if (open.suspect_index) ++failure_counts_[*open.suspect_index];
   const Duration timeout = double_duration(options_.election_timeout, attempt_count_++,
                                            options_.election_timeout * kMaxElectionTimeoutFactor);
   election_timer_.start_after(timeout, [this] {
@@ -313,7 +311,7 @@ void NodeSupervisor::append_failure_entry(size_t primary_index) {
   }
   witnesses_.end_waiver(node_id_);
   attempt_count_ = 0;
-  for (ReplicaHistory& history : histories_) history.failure_count = 0;
+  std::ranges::fill(failure_counts_, 0);
 }
 
 void NodeSupervisor::consider_hand_over(std::optional<size_t> primary_index) {

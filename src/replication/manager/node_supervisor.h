@@ -74,12 +74,6 @@ class NodeSupervisor {
     TimePoint report_time;
     TimePoint reconnect_deadline = TimePoint::min();
   };
-  // What the supervisor remembers of a replica beyond its connection.
-  struct ReplicaHistory {
-    Lsn heartbeat_lsn = 0;           // See CurrentBallot.
-    std::vector<Lsn> reported_lsns;  // See CurrentBallot.
-    uint32_t failure_count = 0;      // See ReplicaEvidence.
-  };
 
   // This manager has issued `ballot`, and has given it to no replica yet.
   struct OpenBallot {
@@ -112,6 +106,8 @@ class NodeSupervisor {
   RecoveryEvidence collect_responsive_evidence() const;
   void record_lsns(size_t index, const ReplicaStatus& old_status);
   void detect_reverted_memory(size_t index);
+  // Returns Promote::positions.
+  std::vector<LogPosition> list_required_positions() const;
   void detect_lag(ReplicaStatus& status);
   void record_testimony(size_t index, const RecoveryEvidence& evidence);
 
@@ -141,7 +137,7 @@ class NodeSupervisor {
   const bool is_inherited_;
   // Both are indexed like the node's replicas.
   std::vector<ReplicaView> replicas_;
-  std::vector<ReplicaHistory> histories_;
+  std::vector<uint32_t> failure_counts_;  // See ReplicaEvidence.
 
   Ballot announced_ballot_ = 0;
   bool is_confirming_state_ = false;

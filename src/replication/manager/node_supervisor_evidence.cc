@@ -10,8 +10,6 @@ namespace {
 
 // A follower that has not synced a record this long after a majority is not current.
 constexpr Duration kMaxFollowerLag = 1s;
-// Bounds CurrentBallot::reported_lsns for a primary that receives no answers.
-constexpr size_t kMaxReportedLsnCount = 16;
 
 const Report kAbsentReport;
 
@@ -38,30 +36,43 @@ void NodeSupervisor::record_lsns(size_t index, const ReplicaStatus& old_status) 
   }
   detector_.raise_persisted_lsn(node_id_, lsn);
   detector_.raise_watermark(node_id_, index, report.watermark_lsn);
+  detector_.record_reported_position(node_id_, report);
   if (!old_status.is_serving || report.status.is_serving) return;
   // The witnesses may have seen later records since their last answer.
   witnesses_.stop_polling(node_id_);
   // A primary whose copy is lost, or whose memory is reverted, does not know its last persisted
   // LSN.
-  if (!report.status.is_intact || lsn < primary_persisted_lsn_) return;
+  if (!report.status.is_intact || report.conflict_lsn != 0 || lsn < primary_persisted_lsn_) return;
   finished_ballot_ = old_status.ballot;
   detector_.record_finished_ballot(node_id_, finished_ballot_);
 }
 
 void NodeSupervisor::detect_reverted_memory(size_t index) {
   const Report& report = replicas_[index].report;
+  // Both branches of the fork may then have durable updates.
+  if (report.conflict_lsn != 0 && report.conflict_lsn <= report.status.persisted_lsn) {
+    detector_.record_reverted_ballot(node_id_, get_lsn_ballot(report.conflict_lsn));
+  }
   if (!report.status.is_serving || report.status.ballot != get_issued_ballot()) return;
   // `last_lsn < primary_persisted_lsn_` means that the process was restored from a memory snapshot.
   // The election then checks every copy.
   if (report.status.last_lsn < primary_persisted_lsn_) start_election();
   primary_persisted_lsn_ = std::max(primary_persisted_lsn_, report.status.persisted_lsn);
-  ReplicaHistory& history = histories_[index];
-  history.heartbeat_lsn = std::max(history.heartbeat_lsn, report.heartbeat_lsn);
-  // An answer can be lost, so each LSN is repeated until heartbeat_lsn covers it.
-  std::vector<Lsn>& lsns = history.reported_lsns;
-  if (lsns.size() < kMaxReportedLsnCount) lsns.push_back(report.status.persisted_lsn);
-  std::erase_if(lsns, [&](Lsn lsn) { return lsn <= history.heartbeat_lsn; });
-  if (report.is_memory_reverted) detector_.record_reverted_ballot(node_id_, report.status.ballot);
+}
+
+std::vector<LogPosition> NodeSupervisor::list_required_positions() const {
+  std::vector<LogPosition> positions;
+  for (const PersistedPosition& persisted : detector_.get_persisted_positions(node_id_)) {
+    positions.push_back(persisted.position);
+  }
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    const LogPosition& last = replicas_[index].report.last_position;
+    if (!is_author(keeper_.get_state().failure_log, node_id_, get_config().replicas[index].address,
+                   last.lsn)) {
+      positions.push_back(last);
+    }
+  }
+  return positions;
 }
 
 // A follower behind a slow link cannot know what it lacks.
@@ -112,8 +123,7 @@ RecoveryEvidence NodeSupervisor::collect_evidence(
     const ReplicaView& replica = replicas_[index];
     evidence.replicas.push_back({get_config().replicas[index].address,
                                  is_present(replica) ? &replica.report : &kAbsentReport,
-                                 detector_.get_watermark(node_id_, index),
-                                 histories_[index].failure_count});
+                                 detector_.get_watermark(node_id_, index), failure_counts_[index]});
   }
   if (const FailureEntry* entry = keeper_.get_state().failure_log.find_latest_entry(node_id_)) {
     const BallotRecord& record = keeper_.get_state().ballots[node_id_];

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/safety_rules.h"
+#include "manager/persisted_positions.h"
 
 namespace minitx {
 
@@ -18,6 +19,7 @@ void OldDiskDetector::add_node(NodeId node_id) {
   if (!is_rule_enabled(SafetyRule::kStoredPersistedLsn)) return;
   const BallotRecord& record = keeper_.get_stored_state().ballots[node_id];
   node.watermark_lsns = record.copies.watermark_lsns;
+  node.persisted_positions = record.copies.persisted_positions;
   node.finished_ballot = record.copies.finished_ballot;
   raise_proven_lsn(node_id, record.persisted_lsn);
 }
@@ -55,6 +57,18 @@ void OldDiskDetector::raise_watermark(NodeId node_id, size_t replica_index, Lsn 
   schedule_store();
 }
 
+void OldDiskDetector::record_reported_position(NodeId node_id, const Report& report) {
+  std::vector<PersistedPosition>& positions = nodes_[node_id].persisted_positions;
+  const std::vector<PersistedPosition> old_positions = positions;
+  merge_reported_position(report, keeper_.get_stored_state().membership.nodes[node_id], positions);
+  if (positions != old_positions) schedule_store();
+}
+
+void OldDiskDetector::add_position(NodeId node_id, const PersistedPosition& position) {
+  add_persisted_position(position, nodes_[node_id].persisted_positions);
+  schedule_store();
+}
+
 void OldDiskDetector::record_finished_ballot(NodeId node_id, Ballot ballot) {
   nodes_[node_id].finished_ballot = ballot;
   schedule_store();
@@ -75,6 +89,7 @@ void OldDiskDetector::store_persisted_lsn(NodeId node_id) {
   BallotRecord record = keeper_.get_state().ballots[node_id];
   if (node.persisted_lsn != 0) record.persisted_lsn = node.persisted_lsn;
   record.copies.watermark_lsns = node.watermark_lsns;
+  record.copies.persisted_positions = node.persisted_positions;
   record.copies.finished_ballot = node.finished_ballot;
   if (record == keeper_.get_state().ballots[node_id]) return;
   keeper_.modify_state().ballots[node_id] = std::move(record);

@@ -29,10 +29,12 @@ class OldDiskDetector {
   // Precondition: `node_id` is the number of earlier calls, and is in the stored membership.
   void add_node(NodeId node_id);
 
-  // The next three values come from a server, and reach the state store together within
+  // The next five values come from a server, and reach the state store together within
   // persisted_lsn_store_interval.
   void raise_persisted_lsn(NodeId node_id, Lsn lsn);
   void raise_watermark(NodeId node_id, size_t replica_index, Lsn lsn);
+  void record_reported_position(NodeId node_id, const Report& report);
+  void add_position(NodeId node_id, const PersistedPosition& position);
   // The primary of `ballot` has stopped serving, and its last persisted LSN has been raised.
   void record_finished_ballot(NodeId node_id, Ballot ballot);
   // These skip the delay of persisted_lsn_store_interval.
@@ -53,6 +55,9 @@ class OldDiskDetector {
   // Returns the highest persisted record that no failure entry has lost, or 0.
   Lsn get_persisted_lsn(NodeId node_id) const;
   Lsn get_watermark(NodeId node_id, size_t replica_index) const;
+  const std::vector<PersistedPosition>& get_persisted_positions(NodeId node_id) const {
+    return nodes_[node_id].persisted_positions;
+  }
   Ballot get_finished_ballot(NodeId node_id) const { return nodes_[node_id].finished_ballot; }
   // Returns whether a failure entry has lost a persisted record, or a ballot was used twice.
   bool has_confirmed_loss(NodeId node_id) const;
@@ -76,6 +81,7 @@ class OldDiskDetector {
     // stays, unless a forced recovery of 0.4.0 has accepted it.
     Lsn persisted_lsn = 0;
     std::vector<Lsn> watermark_lsns;
+    std::vector<PersistedPosition> persisted_positions;
     Ballot finished_ballot = 0;
     Lsn claimed_lsn = 0;
     // The argument of the last record_restart.

@@ -22,6 +22,9 @@ std::string describe_condition(const ReplicaEvidence& replica, CopyState copy) {
   const ReplicaStatus& status = replica.report->status;
   if (status.role == ReplicaRole::kDown) return "is down";
   if (copy == CopyState::kDiverged) return "may hold a diverged history";
+  if (const Lsn lsn = replica.report->conflict_lsn; lsn != 0) {
+    return fmt::format("lacks records that another process has seen (conflict_lsn={:#x})", lsn);
+  }
   if (copy == CopyState::kReverted) {
     return fmt::format("lacks records that it has synced (last_lsn={:#x} watermark_lsn={:#x})",
                        status.last_lsn, replica.watermark_lsn);

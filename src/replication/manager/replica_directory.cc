@@ -252,6 +252,9 @@ Status ReplicaDirectory::merge_evidence(const StoreEvidence& evidence) {
     if (watermark.node_id >= supervisors_.size()) continue;
     detector_.raise_watermark(watermark.node_id, watermark.replica_index, watermark.lsn);
   }
+  for (const auto& [node_id, position] : evidence.positions) {
+    if (node_id < supervisors_.size()) detector_.add_position(node_id, position);
+  }
   Status status;
   for (const KnownLsn& known : evidence.known_lsns) {
     if (raise_persisted_lsns({&known, 1})) continue;

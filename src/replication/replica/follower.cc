@@ -123,15 +123,6 @@ bool Follower::handle_message(const Lead& lead) {
     return true;
   }
   const Log& log = copy_.get_log();
-  // Only a revert of its memory makes a primary forget its own records. It may have used their LSNs
-  // again, so equal LSNs do not prove equal logs.
-  if (std::ranges::any_of(primary_ends, [&](Lsn lsn) {
-        return get_lsn_ballot(lsn) == own_ballot_ && lsn > log.get_last_lsn();
-      })) {
-    is_voter_ = false;
-    copy_.erase();
-    return true;
-  }
   const Lsn common_lsn = find_common_lsn(log.get_ballot_ends(), primary_ends);
   if (common_lsn < log.get_last_lsn()) {
     copy_.truncate_log(common_lsn);
@@ -142,23 +133,27 @@ bool Follower::handle_message(const Lead& lead) {
 }
 
 void Follower::handle_copy_change() {
-  own_ballot_ = 0;
   if (!copy_.is_loaded()) is_voter_ = false;
   if (session_.phase != Phase::kPreparing && session_.phase != Phase::kImporting) return;
   session_.phase = Phase::kPrepared;
   session_.written_piece_count = session_.copied_bytes = session_.copy_total_bytes = 0;
   if (!copy_.is_loaded()) return disconnect();
-  channel_.send(Follow{copy_.get_log().get_last_lsn(), incarnation_, /*needs_copy=*/false,
+  const LogDigests& digests = copy_.get_digests();
+  const Lsn persisted_lsn = std::max(copy_.get_persisted_lsn(), copy_.get_stored_persisted_lsn());
+  channel_.send(Follow{digests.find_position(copy_.get_log().get_last_lsn()),
+                       digests.find_position(persisted_lsn), incarnation_, /*needs_copy=*/false,
                        copy_.is_log_full(), is_voter_});
 }
 
-// A voter stays one: it keeps its data until the copy has all that it held.
+// A voter stays one, since it keeps its data until the copy has all that it held. A replica with a
+// forked log has forgotten records.
 bool Follower::handle_message(const BeginCopy& begin) {
   if (session_.phase != Phase::kPrepared) return false;
   session_.phase = Phase::kImporting;
   session_.copy_total_bytes = begin.total_bytes;
   session_.was_intact = copy_.is_intact();
-  copy_.begin_import(session_.primary_lsn);
+  is_voter_ = is_voter_ && !begin.is_forked;
+  copy_.begin_import(session_.primary_lsn, begin.is_forked);
   observer_.handle_follower_change();
   return true;
 }
@@ -168,6 +163,7 @@ bool Follower::handle_message(const BeginLog& begin) {
     return false;
   }
   session_.phase = Phase::kStreaming;
+  copy_.get_fork_detector().clear_conflict();
   session_.rejoin_lsn = std::max(begin.rejoin_lsn, copy_.get_storage().get_consistent_lsn());
   if (!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum)) is_voter_ = true;
   record_progress();
@@ -219,8 +215,7 @@ bool Follower::handle_message(const Append& append) {
     Bytes reassembled = std::exchange(session_.fragments, {});
     if (!reassembled.empty()) append_fragment(reassembled, append.data);
     const ByteView data = reassembled.empty() ? append.data : reassembled;
-    is_valid = append.kind == AppendKind::kBatch ? handle_batch(data, append.awaits_receipt)
-                                                 : handle_piece(data);
+    is_valid = append.kind == AppendKind::kBatch ? handle_batch(data, append) : handle_piece(data);
     if (!reassembled.empty()) {
       reassembled.clear();
       spare_fragments_.keep_object(std::move(reassembled));
@@ -234,8 +229,11 @@ bool Follower::handle_message(const Append& append) {
   return is_valid;
 }
 
-bool Follower::handle_batch(ByteView batch, bool awaits_receipt) {
+bool Follower::handle_batch(ByteView batch, const Append& append) {
   if (session_.phase != Phase::kStreaming) return false;
+  // A connection can outlast a revert of the primary.
+  const LogDigest digest = copy_.get_digests().find_position(copy_.get_log().get_last_lsn()).digest;
+  if (digest != append.previous_digest && digest != 0 && append.previous_digest != 0) return false;
   if (const Status status = copy_.append_batch(batch); !status.ok()) {
     spdlog::warn("a batch from the primary is refused: {}", status.message());
     return false;
@@ -245,7 +243,8 @@ bool Follower::handle_batch(ByteView batch, bool awaits_receipt) {
       if (copy_.is_loaded()) copy_.flush_log();
     });
   }
-  const bool is_urgent = awaits_receipt && copy_.get_sync_latency() > session_.round_trip_time;
+  const bool is_urgent =
+      append.awaits_receipt && copy_.get_sync_latency() > session_.round_trip_time;
   schedule_acknowledgment(is_urgent ? Duration::zero() : options_.acknowledgment_delay);
   return true;
 }

@@ -44,11 +44,6 @@ class Follower {
   // restart or a lost copy ends that (S14).
   bool is_voter() const { return is_voter_; }
   void set_voter(bool is_voter) { is_voter_ = is_voter; }
-  // The replica becomes a voter, and the primary of `ballot`.
-  void record_promotion(Ballot ballot) {
-    is_voter_ = true;
-    own_ballot_ = ballot;
-  }
   uint64_t get_incarnation() const { return incarnation_; }
   bool has_primary() const { return silence_detector_.is_waiting(); }
   // Returns whether it follows no primary.
@@ -98,7 +93,7 @@ class Follower {
   bool handle_message(const DiscardOldData& permission);
   bool lacks_space_for_copy() const;
   bool handle_message(const Append& append);
-  bool handle_batch(ByteView batch, bool awaits_receipt);
+  bool handle_batch(ByteView batch, const Append& append);
   bool handle_piece(ByteView piece);
   void handle_peer_silence(bool is_silent);
   void record_progress();
@@ -112,8 +107,6 @@ class Follower {
   Observer& observer_;
   const uint64_t incarnation_ = scheduler_.generate_random();
   bool is_voter_ = false;
-  // This process has appended every record of this ballot, and has dropped none. Otherwise 0.
-  Ballot own_ballot_ = 0;
   bool has_refused_old_primary_ = false;
   uint64_t acknowledgment_count_ = 0;
 

@@ -115,22 +115,35 @@ bool FollowerLink::handle_message(const Depose& depose) {
   return false;
 }
 
+bool FollowerLink::can_continue_log(const LogPosition& position) const {
+  LocalCopy& copy = context_.copy;
+  return position.lsn >= copy.get_log().get_start_lsn() &&
+         (position.lsn >= copy.get_storage().get_checkpoint_lsn() || position.digest == 0 ||
+          copy.get_digests().find_position(position.lsn).digest != 0);
+}
+
 bool FollowerLink::handle_message(const Follow& follow) {
-  const Log& log = context_.copy.get_log();
   if (session_.phase > Phase::kAwaitingFollow) return false;
-  if (follow.last_lsn > log.get_sealed_lsn()) {
-    context_.observer.handle_longer_log(follow.last_lsn);
+  const LogPosition& last = follow.last_position;
+  session_.is_forked =
+      context_.copy.get_digests().contradicts(last) &&
+      is_author(context_.copy.get_failure_log(), context_.hello.node_id, address_, last.lsn);
+  ForkDetector& detector = context_.copy.get_fork_detector();
+  if (!detector.check_position(follow.persisted_position) ||
+      (!session_.is_forked && !detector.check_position(last))) {
+    context_.observer.handle_log_conflict();
     return false;
   }
+  if (last.lsn > context_.copy.get_log().get_sealed_lsn()) return false;
   retry_count_ = 0;
   session_.incarnation = follow.incarnation;
   session_.is_log_full = follow.is_log_full;
-  session_.has_connected_as_voter = follow.is_voter;
+  session_.has_connected_as_voter = follow.is_voter && !session_.is_forked;
   // Follow is the only answer to the last piece of a copy.
   session_.window = {};
   session_.sent_piece_count = 0;
-  if (!follow.needs_copy && follow.last_lsn >= log.get_start_lsn()) {
-    begin_log(follow.last_lsn);
+  if (!follow.needs_copy && !session_.is_forked && can_continue_log(last)) {
+    begin_log(last.lsn);
   } else {
     begin_copy();
   }
@@ -152,7 +165,7 @@ void FollowerLink::begin_copy() {
       std::make_unique<LogReader>(context_.copy.get_log(), session_.checkpoint->get_lsn());
   spdlog::info("copying the checkpoint to a follower: address={} total_bytes={}", address_,
                session_.checkpoint->get_total_bytes());
-  channel_.send(BeginCopy{session_.checkpoint->get_total_bytes()});
+  channel_.send(BeginCopy{session_.checkpoint->get_total_bytes(), session_.is_forked});
   read_next();
 }
 
@@ -306,12 +319,14 @@ void FollowerLink::limit_rate(size_t byte_count) {
 }
 
 void FollowerLink::send_batch(ByteView batch) {
+  const LogDigest previous_digest =
+      context_.copy.get_digests().find_position(session_.sent_lsn).digest;
   session_.sent_lsn = get_batch_header(batch).get_last_lsn();
   session_.window.add_bytes(session_.sent_lsn, batch.size());
-  send_append(AppendKind::kBatch, batch);
+  send_append(AppendKind::kBatch, batch, previous_digest);
 }
 
-void FollowerLink::send_append(AppendKind kind, ByteView data) {
+void FollowerLink::send_append(AppendKind kind, ByteView data, LogDigest previous_digest) {
   Append append{.awaits_receipt = context_.observer.is_receipt_awaited(),
                 .send_time = context_.scheduler.get_time(),
                 .extra_timeout = get_extra_timeout(),
@@ -320,7 +335,8 @@ void FollowerLink::send_append(AppendKind kind, ByteView data) {
                 .round_trip_time = round_trip_time_.get_value(),
                 .persisted_lsn = context_.copy.get_persisted_lsn(),
                 .retained_lsn = context_.observer.get_retained_lsn(),
-                .requests_hand_over = context_.requests_hand_over};
+                .requests_hand_over = context_.requests_hand_over,
+                .previous_digest = previous_digest};
   session_.skipped_heartbeat_count = 0;
   session_.sent_persisted_lsn = append.persisted_lsn;
   session_.sent_retained_lsn = append.retained_lsn;

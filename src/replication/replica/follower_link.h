@@ -35,8 +35,8 @@ class FollowerLink {
     virtual void handle_follower_progress() = 0;
     // The next two methods must not destroy the link.
     virtual void handle_higher_ballot(Ballot ballot) = 0;
-    // The follower's log ends at `last_lsn`, which the primary has not sealed.
-    virtual void handle_longer_log(Lsn last_lsn) = 0;
+    // The follower has records that may be persisted, and that the primary's log excludes.
+    virtual void handle_log_conflict() = 0;
   };
 
   // What the links of one primary share.
@@ -97,6 +97,7 @@ class FollowerLink {
     uint32_t silent_heartbeat_count = 0;
     uint64_t incarnation = 0;
     bool has_connected_as_voter = false;
+    bool is_forked = false;                // See BeginCopy.
     uint32_t skipped_heartbeat_count = 0;  // Since the last Append.
     // Of the last Append.
     Lsn sent_persisted_lsn = 0;
@@ -125,6 +126,8 @@ class FollowerLink {
   bool handle_message(const Follow& follow);
   bool handle_message(const AppendReply& acknowledgment);
   bool handle_message(const Depose& depose);
+  // Returns whether the log from `position` on is still there, with the digest to compare.
+  bool can_continue_log(const LogPosition& position) const;
   void begin_copy();
   void update_discard_check(bool lacks_space);
   void begin_log(Lsn last_lsn);
@@ -137,7 +140,7 @@ class FollowerLink {
   Duration get_extra_timeout() const;
   void limit_rate(size_t byte_count);
   void send_batch(ByteView batch);
-  void send_append(AppendKind kind, ByteView data);
+  void send_append(AppendKind kind, ByteView data, LogDigest previous_digest = 0);
 
   Context& context_;
   const std::string address_;

@@ -40,8 +40,9 @@ Lsn find_last_data_lsn(std::vector<Lsn> ballot_ends, Lsn lsn) {
 
 }  // namespace
 
-LocalCopy::LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions& options,
-                     Scheduler& scheduler, Disk& disk, Observer& observer)
+LocalCopy::LocalCopy(ClusterId cluster_id, NodeId node_id, ReplicaId replica_id,
+                     const ReplicaOptions& options, Scheduler& scheduler, Disk& disk,
+                     Observer& observer)
     : cluster_id_(cluster_id),
       node_id_(node_id),
       options_(options),
@@ -49,6 +50,7 @@ LocalCopy::LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions&
       disk_(disk),
       observer_(observer),
       storage_(options.storage, disk, scheduler, *this),
+      fork_detector_(replica_id),
       operation_timer_(scheduler),
       checkpoint_timer_(scheduler),
       background_io_timer_(scheduler) {}
@@ -107,7 +109,7 @@ void LocalCopy::erase() {
                   [this](Status status) { finish_operation(std::move(status)); });
 }
 
-void LocalCopy::begin_import(Lsn primary_lsn) {
+void LocalCopy::begin_import(Lsn primary_lsn, bool is_forked) {
   begin_operation();
   is_importing_ = true;
   is_replacing_damage_ = is_damaged();
@@ -119,7 +121,7 @@ void LocalCopy::begin_import(Lsn primary_lsn) {
                      status.message());
         abort_import();
       },
-      is_damaged() ? primary_lsn : 0);
+      is_damaged() || is_forked ? primary_lsn : 0);
 }
 
 void LocalCopy::abort_import() {
@@ -150,8 +152,10 @@ void LocalCopy::begin_operation() {
 }
 
 void LocalCopy::finish_operation(Status status) {
+  const bool is_truncated = is_truncating_;
   is_busy_ = is_importing_ = is_truncating_ = false;
-  if (status.ok()) status = reload();
+  fork_detector_.clear_conflict();
+  if (status.ok()) status = reload(is_truncated);
   if (status.ok()) {
     clear_replaced_damage();
   } else {
@@ -184,14 +188,28 @@ void LocalCopy::clear_replaced_damage() {
   damage_ = {};
 }
 
-Status LocalCopy::reload() {
+Status LocalCopy::reload(bool is_truncated) {
   state_ = std::make_unique<NodeState>(node_id_, storage_.get_image());
   applier_.emplace(*state_, scheduler_,
                    [this](Status status) { observer_.handle_fatal_error(std::move(status)); });
+  LogDigests& digests = fork_detector_.get_digests();
+  LogDigests old_digests = std::exchange(digests, LogDigests());
   MINITX_RETURN_IF_ERROR(storage_.reload(
-      [&](ByteView snapshot) { return state_->restore_snapshot(snapshot); },
-      [&](Lsn lsn, ByteView payload) { return state_->apply_record(lsn, payload); }));
+      [&](ByteView snapshot) {
+        ByteView log_state;
+        MINITX_RETURN_IF_ERROR(state_->restore_snapshot(snapshot, &log_state));
+        return fork_detector_.restore_state(log_state);
+      },
+      [&](Lsn lsn, ByteView payload) {
+        digests.add_record(lsn, payload);
+        return state_->apply_record(lsn, payload);
+      }));
   const Lsn last_lsn = get_log().get_last_lsn();
+  // The old digests also cover the log that is retained before the checkpoint.
+  if (is_truncated) {
+    digests = std::move(old_digests);
+    digests.remove_after(last_lsn);
+  }
   persisted_lsn_ = std::min(persisted_lsn_, last_lsn);
   storage_.set_persisted_lsn(persisted_lsn_);
   stored_persisted_lsn_ =
@@ -277,8 +295,15 @@ bool LocalCopy::is_log_full() const {
 
 Status LocalCopy::append_batch(ByteView batch) {
   MINITX_RETURN_IF_ERROR(get_log().append_batch(batch));
+  fork_detector_.get_digests().add_batch(batch);
   applier_->add_batch(batch);
   return {};
+}
+
+void LocalCopy::handle_sealed_batch(ByteView batch) {
+  fork_detector_.get_digests().add_batch(batch);
+  fork_detector_.record_authorship();
+  observer_.handle_sealed_batch(batch);
 }
 
 NodeState& LocalCopy::get_state() {
@@ -323,7 +348,10 @@ void LocalCopy::start_due_checkpoint() {
   if (!applier_->is_idle()) {
     return checkpoint_timer_.start_after(kNextPassDelay, [this] { start_due_checkpoint(); });
   }
-  storage_.begin_checkpoint(state_->serialize_snapshot());
+  get_log().seal_batch();
+  fork_detector_.get_digests().remove_before(std::min(get_log().get_start_lsn(), persisted_lsn_));
+  storage_.begin_checkpoint(
+      state_->serialize_snapshot(fork_detector_.serialize_state(persisted_lsn_)));
   if (!background_io_timer_.is_pending()) watch_background_io();
 }
 

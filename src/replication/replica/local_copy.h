@@ -8,6 +8,7 @@
 #include "base/latency_histogram.h"
 #include "base/smoothed_duration.h"
 #include "replica/batch_applier.h"
+#include "replica/fork_detector.h"
 #include "replica/replica_options.h"
 #include "storage/storage.h"
 
@@ -30,8 +31,8 @@ class LocalCopy final : private StorageHandler {
   };
 
   // The references must outlive the copy.
-  LocalCopy(ClusterId cluster_id, NodeId node_id, const ReplicaOptions& options,
-            Scheduler& scheduler, Disk& disk, Observer& observer);
+  LocalCopy(ClusterId cluster_id, NodeId node_id, ReplicaId replica_id,
+            const ReplicaOptions& options, Scheduler& scheduler, Disk& disk, Observer& observer);
 
   // The copy is busy from each of these calls until handle_copy_change.
   // The directory counts as foreign unless `address_status` is ok.
@@ -41,8 +42,8 @@ class LocalCopy final : private StorageHandler {
   // valid metadata, are only renamed.
   void erase();
   // The old data stays on disk until the imported copy is consistent and synced. If the old data is
-  // damaged, that includes the log up to `primary_lsn`, the primary's last record.
-  void begin_import(Lsn primary_lsn);
+  // damaged or `is_forked`, that includes the log up to `primary_lsn`, the primary's last record.
+  void begin_import(Lsn primary_lsn, bool is_forked);
   // Returns to the old data. Precondition: has_incomplete_import().
   void abort_import();
   void import_piece(ByteView piece, Task on_written);
@@ -87,12 +88,15 @@ class LocalCopy final : private StorageHandler {
   // Returns the smoothed time from flush_log until the end of the sync.
   Duration get_sync_latency() const { return sync_latency_.get_value(); }
   const LatencyHistogram& get_sync_histogram() const { return sync_histogram_; }
+  ForkDetector& get_fork_detector() { return fork_detector_; }
 
   // The remaining methods require is_loaded().
   // After an import, the image is ahead of the log for a while.
   bool is_consistent() { return get_log().get_last_lsn() >= storage_.get_consistent_lsn(); }
   Storage& get_storage() { return storage_; }
   Log& get_log() { return storage_.get_log(); }
+  // They cover the sealed records.
+  const LogDigests& get_digests() const { return fork_detector_.get_digests(); }
   // Applies the rest of the log first.
   NodeState& get_state();
   // Lacks the records that the applier has queued.
@@ -111,7 +115,7 @@ class LocalCopy final : private StorageHandler {
   void handle_read_failure(const Status& failure);
 
  private:
-  void handle_sealed_batch(ByteView batch) override { observer_.handle_sealed_batch(batch); }
+  void handle_sealed_batch(ByteView batch) override;
   void handle_storage_progress() override;
   void handle_storage_failure(const Status& failure) override;
   void handle_image_progress() override { observer_.handle_image_progress(); }
@@ -121,7 +125,7 @@ class LocalCopy final : private StorageHandler {
   void begin_operation();
   void finish_operation(Status status);
   void clear_replaced_damage();
-  Status reload();
+  Status reload(bool is_truncated);
   void start_due_checkpoint();
   void watch_background_io();
 
@@ -134,6 +138,7 @@ class LocalCopy final : private StorageHandler {
   Storage storage_;
   std::unique_ptr<NodeState> state_;
   std::optional<BatchApplier> applier_;  // Set with state_.
+  ForkDetector fork_detector_;
   bool is_busy_ = false;
   bool is_importing_ = false;
   bool is_truncating_ = false;

@@ -341,10 +341,7 @@ void Primary::handle_higher_ballot(Ballot ballot) {
   term_end_timer_.defer([this, ballot] { observer_.handle_term_end(ballot); });
 }
 
-// A primary that went on would give other records the LSNs of the forgotten ones.
-void Primary::handle_longer_log(Lsn last_lsn) {
-  if (get_lsn_ballot(last_lsn) != ballot_ || last_lsn <= last_lsn_) return;
-  is_memory_reverted_ = true;
+void Primary::handle_log_conflict() {
   term_end_timer_.defer([this] { observer_.handle_term_end(ballot_); });
 }
 

@@ -29,8 +29,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
     virtual void handle_hand_over_request() = 0;
     // The checkpoint has lost a chunk, and a majority has the log.
     virtual void handle_disk_failure() = 0;
-    // The hand-over is complete, a follower knows a higher ballot, or is_memory_reverted holds.
-    // `ballot` is the highest known.
+    // The hand-over is complete, a follower knows a higher ballot, or its log conflicts with this
+    // one. `ballot` is the highest known.
     virtual void handle_term_end(Ballot ballot) = 0;
     virtual PrimaryTerm create_term() = 0;
   };
@@ -48,8 +48,6 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   void start_hand_over();
 
   bool is_handing_over() const { return is_handing_over_; }
-  // Returns whether a follower has records of this term that the primary does not remember.
-  bool is_memory_reverted() const { return is_memory_reverted_; }
   // Returns whether the disk is full or stalled, and the followers can go on without it.
   bool requests_hand_over() const { return requests_hand_over_; }
   // Returns the number of connected followers.
@@ -99,7 +97,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   bool has_majority_without(const FollowerLink& follower, Lsn lsn) const override;
   void handle_follower_progress() override { update_positions(); }
   void handle_higher_ballot(Ballot ballot) override;
-  void handle_longer_log(Lsn last_lsn) override;
+  void handle_log_conflict() override;
 
   // Returns the highest value that a majority of the replicas has reached.
   template <typename Value>
@@ -138,7 +136,6 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   uint32_t stalled_heartbeat_count_ = 0;
   bool requests_hand_over_ = false;
   bool is_handing_over_ = false;
-  bool is_memory_reverted_ = false;
   // Since a chunk was lost, or since a follower last received the log afterwards.
   uint32_t unusable_heartbeat_count_ = 0;
   Timer flush_timer_;

@@ -33,7 +33,8 @@ ReplicaCore::ReplicaCore(ClusterConfig config, NodeId node_id, std::string addre
       on_fatal_error_(std::move(on_fatal_error)),
       membership_file_(config_.cluster_id, address_, scheduler, disk,
                        [this](Status error) { handle_fatal_error(std::move(error)); }),
-      copy_(config_.cluster_id, node_id, options_, scheduler, disk, *this),
+      copy_(config_.cluster_id, node_id, compute_replica_id(address_), options_, scheduler, disk,
+            *this),
       follower_(options_, scheduler, copy_, *this),
       manager_(config_, options_, scheduler, network, *this),
       acceptor_(config_.cluster_id,
@@ -282,10 +283,16 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
       get_lsn_ballot(promotion.last_lsn) >= ballot_ || !is_member(address_)) {
     return true;
   }
+  ForkDetector& detector = copy_.get_fork_detector();
+  for (const LogPosition& position : promotion.positions) detector.check_position(position);
+  if (detector.get_conflict_lsn() != 0) {
+    manager_.schedule_report();
+    return true;
+  }
   spdlog::info("the replica is promoted: node_id={} ballot={} last_lsn={:#x}", node_id_, ballot_,
                promotion.last_lsn);
   ++promotion_count_;
-  follower_.record_promotion(ballot_);
+  follower_.set_voter(true);
   has_reported_end_lsn_ = false;
   primary_ = std::make_unique<Primary>(create_hello(ConnectionPurpose::kReplication), address_,
                                        options_, scheduler_, replication_network_, copy_,
@@ -351,7 +358,6 @@ void ReplicaCore::start_hand_over(std::string_view reason) {
 }
 
 void ReplicaCore::handle_term_end(Ballot ballot) {
-  if (primary_->is_memory_reverted()) follower_.set_voter(false);
   raise_ballot(ballot);
   step_down();
 }
@@ -362,6 +368,7 @@ void ReplicaCore::step_down() {
   participant_.reset();
   while (!backup_sources_.empty()) close_tool(backup_sources_.begin()->first);
   copy_.flush_log();
+  if (copy_.get_fork_detector().get_conflict_lsn() != 0) follower_.set_voter(false);
   awaits_successor_ = is_stopping_;
   primary_.reset();
   eviction_timer_.start_after(options_.eviction_delay, [this] { update_image_location(); });

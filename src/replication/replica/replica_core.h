@@ -112,7 +112,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   // See Report::terms.
   std::vector<PrimaryTerm> list_identifying_terms();
   Report create_report();
-  void record_and_send_report(MessageChannel& channel, const Report& report);
+  void record_and_send_report(MessageChannel& channel, Report report);
   void report_data_losses();
   std::string describe_problem();
   void add_statistics(ReplicaStatus& status);
@@ -153,11 +153,6 @@ class ReplicaCore final : private LocalCopy::Observer,
   // ballot_ is at least what the manager had issued when this process started (S14).
   bool has_current_ballot_ = false;
   bool diverges_from_majority_ = false;  // See CurrentBallot.
-  // See Report::heartbeat_lsn and Report::is_memory_reverted.
-  Lsn heartbeat_lsn_ = 0;
-  Ballot reverted_ballot_ = 0;
-  // Includes each persisted LSN above heartbeat_lsn_ that this process has sent to a manager.
-  std::set<Lsn> reported_lsns_;
   // A stopping replica keeps its role until it is exiting.
   bool is_stopping_ = false;
   bool is_exiting_ = false;

@@ -52,8 +52,8 @@ void ReplicaCore::send_report(MessageChannel& channel) {
   record_and_send_report(channel, create_report());
 }
 
-void ReplicaCore::record_and_send_report(MessageChannel& channel, const Report& report) {
-  reported_lsns_.insert({report.status.persisted_lsn, report.watermark_lsn});
+void ReplicaCore::record_and_send_report(MessageChannel& channel, Report report) {
+  copy_.get_fork_detector().add_positions(report);
   channel.send(report);
 }
 
@@ -77,18 +77,15 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
   if (current.ballot > kMaxBallot) return false;
   raise_ballot(current.ballot);
   diverges_from_majority_ = current.diverges_from_majority;
-  const auto is_after_heartbeat = [this](Lsn lsn) {
-    return get_lsn_ballot(lsn) == ballot_ && heartbeat_lsn_ < lsn;
-  };
-  const bool has_unknown_report = std::ranges::any_of(current.reported_lsns, [&](Lsn lsn) {
-    return is_after_heartbeat(lsn) && !reported_lsns_.contains(lsn);
-  });
-  if (primary_ && (is_after_heartbeat(current.heartbeat_lsn) || has_unknown_report) &&
-      std::exchange(reverted_ballot_, ballot_) != ballot_) {
-    manager_.schedule_report();
+  if (copy_.is_loaded()) {
+    ForkDetector& detector = copy_.get_fork_detector();
+    const Lsn old_conflict_lsn = detector.get_conflict_lsn();
+    detector.check_persisted_positions(current.persisted_positions, follower_.is_voter());
+    if (detector.get_conflict_lsn() != old_conflict_lsn) {
+      step_down();
+      manager_.schedule_report();
+    }
   }
-  heartbeat_lsn_ = std::max(heartbeat_lsn_, copy_.get_persisted_lsn());
-  reported_lsns_.erase(reported_lsns_.begin(), reported_lsns_.upper_bound(heartbeat_lsn_));
   has_current_ballot_ = has_current_ballot_ || current.is_confirmed;
   report_data_losses();
   return true;
@@ -210,8 +207,10 @@ bool ReplicaCore::handle_message(const Refusal& refusal) {
 PrimaryTerm ReplicaCore::create_term() {
   const Lsn last_lsn = copy_.get_log().get_last_lsn();
   const FailureEntry* entry = failure_log_.find_latest_entry(node_id_);
-  return {ballot_, is_rule_enabled(SafetyRule::kTermIds) ? scheduler_.generate_random() | 1 : 1,
-          may_discard_record(last_lsn),
+  // A process with reverted memory repeats its random numbers.
+  const uint64_t id = scheduler_.generate_random() ^
+                      uint64_t { copy_.get_digests().find_position(last_lsn).digest } << 32;
+  return {ballot_, is_rule_enabled(SafetyRule::kTermIds) ? id | 1 : 1, may_discard_record(last_lsn),
           std::max(entry != nullptr ? entry->ballot : 0, get_lsn_ballot(last_lsn))};
 }
 
@@ -289,9 +288,7 @@ Report ReplicaCore::create_report() {
   report.requests_hand_over =
       primary_ ? primary_->requests_hand_over() : follower_.is_hand_over_requested();
   report.reaches_follower_majority = follower_prober_.has_majority();
-  report.heartbeat_lsn = heartbeat_lsn_;
   report.answering_manager_count = manager_.count_answering_managers();
-  report.is_memory_reverted = primary_ && reverted_ballot_ == ballot_;
   return report;
 }
 
@@ -299,6 +296,9 @@ std::string ReplicaCore::describe_problem() {
   if (is_stopping_) return "stopping";
   if (follower_.has_refused_old_primary() && !primary_) {
     return "it holds durable updates that the primary lacks";
+  }
+  if (copy_.get_fork_detector().get_conflict_lsn() != 0) {
+    return "its log differs from records that another process has seen";
   }
   if (copy_.has_lost_chunk()) return "its checkpoint is damaged";
   if (!copy_.get_missing_reason().ok()) return copy_.get_missing_reason().message();

@@ -4,7 +4,7 @@
 //   primary                          follower
 //   Lead                       ->    truncates what diverges
 //                              <-    Follow
-//   BeginCopy, Append (pieces) ->    only if the log after that point does not suffice
+//   BeginCopy, Append (pieces) ->    only if the log after that point does not suffice or differs
 //                              <-    Follow
 //   BeginLog, Append (batches) ->
 //                              <-    AppendReply
@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "control/log_position.h"
 #include "env/scheduler.h"
 #include "protocol/handshake.h"
 #include "protocol/primary_term.h"
@@ -34,23 +35,26 @@ struct Lead {
   MINITX_FIELDS(primary_address, ballot_ends, terms)
 };
 
-// The follower's log is a prefix of the primary's, and ends at `last_lsn`.
+// By its LSNs, the follower's log is a prefix of the primary's. The primary compares the digests.
 struct Follow {
   static constexpr MessageType kType = 65;
-  Lsn last_lsn = 0;
+  LogPosition last_position;
+  LogPosition persisted_position;
   uint64_t incarnation = 0;  // See BallotReply.
-  // The follower's data is damaged, so it needs the checkpoint whatever `last_lsn` is.
+  // The follower's data is damaged, so it needs the checkpoint whatever its log is.
   bool needs_copy = false;
   bool is_log_full = false;  // See LocalCopy.
   // The follower counts in elections, also while it receives a copy and so acknowledges no record.
   bool is_voter = false;
-  MINITX_FIELDS(last_lsn, incarnation, needs_copy, is_log_full, is_voter)
+  MINITX_FIELDS(last_position, persisted_position, incarnation, needs_copy, is_log_full, is_voter)
 };
 
 struct BeginCopy {
   static constexpr MessageType kType = 66;
   uint64_t total_bytes = 0;
-  MINITX_FIELDS(total_bytes)
+  // The follower has appended other records than the primary has, after a revert of its memory.
+  bool is_forked = false;
+  MINITX_FIELDS(total_bytes, is_forked)
 };
 
 struct BeginLog {
@@ -85,9 +89,12 @@ struct Append {
   // Some follower needs the log after this LSN, also from the next primary.
   Lsn retained_lsn = 0;
   bool requests_hand_over = false;  // See Report.
+  // Of a batch: the digest of the record before it.
+  LogDigest previous_digest = 0;
   ByteView data;
   MINITX_COMPACT_FIELDS(kind, awaits_receipt, send_time, extra_timeout, received_count, read_round,
-                        round_trip_time, persisted_lsn, retained_lsn, requests_hand_over, data)
+                        round_trip_time, persisted_lsn, retained_lsn, requests_hand_over,
+                        previous_digest, data)
 };
 
 struct AppendReply {

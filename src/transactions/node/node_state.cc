@@ -11,9 +11,9 @@
 namespace minitx {
 namespace {
 
-// Of the snapshot. Version 2 lacks the terms and the rollback epoch at its end, and version 1 also
-// encodes the open votes differently.
-constexpr uint16_t kStateFormatVersion = 3;
+// Of the snapshot. Version 3 lacks the log state at its end, version 2 also the terms and the
+// rollback epoch, and version 1 also encodes the open votes differently.
+constexpr uint16_t kStateFormatVersion = 4;
 
 // Has the encoding of `*value`.
 template <typename Value>
@@ -254,7 +254,7 @@ Status NodeState::apply_record(Lsn lsn, ByteView payload) {
                     get_lsn_ballot(lsn), get_lsn_index(lsn), type, payload.size());
 }
 
-Bytes NodeState::serialize_snapshot() const {
+Bytes NodeState::serialize_snapshot(ByteView log_state) const {
   const std::span<const FailureEntry> entries = get_failure_log().get_entries_after(0);
   BasicSnapshot<EncodedReference> snapshot{.image_bytes = image_.get_size(),
                                            .failures = {0, {entries.begin(), entries.end()}},
@@ -268,10 +268,10 @@ Bytes NodeState::serialize_snapshot() const {
   for (const SpeculativeCommits::Commit* commit : speculative_commits_.get_commits()) {
     snapshot.speculative_commits.push_back({commit});
   }
-  return encode(kStateFormatVersion, snapshot, terms_, last_rollback_epoch_);
+  return encode(kStateFormatVersion, snapshot, terms_, last_rollback_epoch_, log_state);
 }
 
-Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
+Status NodeState::restore_snapshot(ByteView encoded_snapshot, ByteView* log_state) {
   Decoder decoder(encoded_snapshot);
   uint16_t version = 0;
   if (decoder.read(version) && (version == 0 || version > kStateFormatVersion)) {
@@ -282,15 +282,16 @@ Status NodeState::restore_snapshot(ByteView encoded_snapshot) {
   Status malformed = make_error(StatusCode::kCorruption, "malformed node state: snapshot_bytes={}",
                                 encoded_snapshot.size());
   Snapshot snapshot;
+  ByteView stored_log_state;
   if (!decoder.read(snapshot) ||
-      (version == kStateFormatVersion &&
-       !(decoder.read(terms_) && decoder.read(last_rollback_epoch_))) ||
-      !decoder.get_remainder().empty() || snapshot.image_bytes > kMaxNodeBytes ||
-      snapshot.persisted_lsns.size() > kMaxNodeCount ||
+      (version >= 3 && !(decoder.read(terms_) && decoder.read(last_rollback_epoch_))) ||
+      (version >= 4 && !decoder.read(stored_log_state)) || !decoder.get_remainder().empty() ||
+      snapshot.image_bytes > kMaxNodeBytes || snapshot.persisted_lsns.size() > kMaxNodeCount ||
       !is_valid_record(FailuresRecord{snapshot.failures}) ||
       !outcomes_.restore_snapshot(snapshot.outcomes)) {
     return malformed;
   }
+  if (log_state != nullptr) *log_state = stored_log_state;
   image_.grow(snapshot.image_bytes);
   durability_.append_failure_entries(snapshot.failures.entries);
   for (NodeId node_id = 0; node_id < snapshot.persisted_lsns.size(); ++node_id) {

@@ -27,10 +27,10 @@ class NodeState {
   // Fails with kCorruption if `payload` is malformed. Never reads the image.
   Status apply_record(Lsn lsn, ByteView payload);
 
-  // Everything but the bytes of the image.
-  Bytes serialize_snapshot() const;
-  // Precondition: no record has been applied.
-  Status restore_snapshot(ByteView encoded_snapshot);
+  // Everything but the bytes of the image. The snapshot also carries the opaque `log_state`.
+  Bytes serialize_snapshot(ByteView log_state = {}) const;
+  // Points `log_state`, if given, into the snapshot. Precondition: no record has been applied.
+  Status restore_snapshot(ByteView encoded_snapshot, ByteView* log_state = nullptr);
 
   void update_tables(Lsn lsn, const VoteRecord& record);
   // Takes the record's undo items.

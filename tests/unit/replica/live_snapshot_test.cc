@@ -1,8 +1,8 @@
 // Servers whose memory and disk are reverted together, as by a live snapshot of their machines.
 #include "control/control_messages.h"
-#include "storage/image.h"
 #include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
+#include "unit/safety_rules.h"
 
 namespace minitx {
 namespace {
@@ -26,6 +26,7 @@ class LiveSnapshotTest : public RecoveryCluster {
     for (const size_t index : stopped_indexes) later.machines_[index].kill();
     for (int count = 0; count < kForgottenUpdateCount; ++count) later.increment_counter();
     later.world_.run_for(3s);
+    later_lsn_ = later.get_replica(0).get_status().last_lsn;
     later_disks_ = later.crash_cluster();
   }
 
@@ -44,7 +45,7 @@ class LiveSnapshotTest : public RecoveryCluster {
   }
 
   // The primary is the only reverted server. Of four replicas, the others depose it meanwhile.
-  void revert_primary(size_t replica_count, int reused_lsn_count) {
+  void revert_primary(size_t replica_count, int reused_lsn_count, bool restarts_primary = false) {
     run_ahead(replica_count);
     std::vector<size_t> other_indexes = {0, 2, 3, 4};
     other_indexes.resize(replica_count);
@@ -55,8 +56,29 @@ class LiveSnapshotTest : public RecoveryCluster {
     restart_on_later_disks(other_indexes);
     world_.run_for(10s);
     get_replica(0).process->resume();
+    if (restarts_primary) restart_replica(0);
     world_.run_for(10s);
   }
+
+  void restart_replica(size_t index) {
+    get_replica(index).kill();
+    start_machine(get_replica(index));
+  }
+
+  void expect_later_updates() {
+    wait_until_healthy();
+    EXPECT_EQ(read_counter(), 1 + kForgottenUpdateCount);
+    expect_equal_images();
+  }
+
+  void expect_data_loss() {
+    world_.run_for(10s);
+    EXPECT_FALSE(get_replica(0).get_status().is_serving);
+    EXPECT_EQ(get_node_status().wait_kind, WaitKind::kDataLoss);
+  }
+
+  // The end of the log in the second cluster.
+  Lsn later_lsn_ = 0;
 
  private:
   void TestBody() override {}
@@ -95,25 +117,104 @@ TEST_P(RegainedLengthTest, RestartedManagerStopsAPrimaryThatNeverReportedItsWate
 
 INSTANTIATE_TEST_SUITE_P(, RegainedLengthTest, testing::Bool());
 
-// The parameter is the replica count.
-class RevertedPrimaryTest : public LiveSnapshotTest, public testing::WithParamInterface<size_t> {};
-
-TEST_P(RevertedPrimaryTest, PrimaryWithAShorterLogReplacesItsCopy) {
-  revert_primary(GetParam(), /*reused_lsn_count=*/2);
-  wait_until_healthy();
-  EXPECT_EQ(read_counter(), 1 + kForgottenUpdateCount);
-  expect_equal_images();
+SAFETY_RULE_TEST_F(LiveSnapshotTest, PrimaryThatReportsTheSameLsnAgainIsStopped,
+                   SafetyRule::kLogDigests) {
+  run_ahead(1);
+  get_manager().kill();
+  for (int count = 0; count < kForgottenUpdateCount; ++count) {
+    ASSERT_TRUE(execute(Minitransaction().add(0, 8, 1)).committed);
+  }
+  world_.run_for(3s);
+  ASSERT_EQ(get_replica(0).get_status().last_lsn, later_lsn_);
+  restart_on_later_disks({0});
+  expect_data_loss();
 }
 
-INSTANTIATE_TEST_SUITE_P(, RevertedPrimaryTest, testing::Values(3, 4));
+// The parameters are the replica count, and whether the replicas restart.
+class RecycledForkTest : public LiveSnapshotTest,
+                         public testing::WithParamInterface<std::tuple<size_t, bool>> {};
 
-TEST_F(LiveSnapshotTest, DeposedPrimaryThatHasRegainedItsLogLengthReplacesItsCopy) {
+TEST_P(RecycledForkTest, ManagerStopsANodeWhoseCheckpointsHavePassedTheFork) {
+  const auto [replica_count, restarts_replicas] = GetParam();
+  run_ahead(replica_count);
+  get_manager().kill();
+  reuse_lsns(4 * kForgottenUpdateCount);
+  write_bulk_data();
+  world_.run_for(3s);
+  ASSERT_GT(get_replica(0).get_status().checkpoint_lsn, later_lsn_);
+  for (size_t index = 0; restarts_replicas && index < replica_count; ++index)
+    restart_replica(index);
+  restart_on_later_disks({0});
+  expect_data_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(, RecycledForkTest,
+                         testing::Combine(testing::Values(1, 3), testing::Bool()));
+
+TEST_F(LiveSnapshotTest, SalvageReportsAForkThatNoManagerHasSeen) {
+  run_ahead(1);
+  get_manager().kill();
+  reuse_lsns(4 * kForgottenUpdateCount);
+  get_replica(0).kill();
+  restart_on_later_disks({0});
+  EXPECT_FALSE(salvage_cluster().plan.nodes.at(0).problems.empty());
+}
+
+// The parameters are the replica count, and whether the primary restarts before it meets the
+// others.
+class RevertedPrimaryTest : public LiveSnapshotTest,
+                            public testing::WithParamInterface<std::tuple<size_t, bool>> {};
+
+TEST_P(RevertedPrimaryTest, PrimaryWithAShorterLogReplacesItsCopy) {
+  revert_primary(std::get<0>(GetParam()), /*reused_lsn_count=*/2, std::get<1>(GetParam()));
+  expect_later_updates();
+}
+
+TEST_P(RevertedPrimaryTest, PrimaryWithALongerLogReplacesItsCopy) {
+  revert_primary(std::get<0>(GetParam()), 4 * kForgottenUpdateCount, std::get<1>(GetParam()));
+  expect_later_updates();
+}
+
+INSTANTIATE_TEST_SUITE_P(, RevertedPrimaryTest,
+                         testing::Combine(testing::Values(2, 3, 4), testing::Bool()));
+
+SAFETY_RULE_TEST_F(LiveSnapshotTest, DeposedPrimaryThatHasRegainedItsLogLengthReplacesItsCopy,
+                   SafetyRule::kLogDigests) {
   revert_primary(4, /*reused_lsn_count=*/4 * kForgottenUpdateCount);
-  wait_until_healthy();
-  Image& image = *get_replica(0).replica->get_image();
-  wait_until([&] { return image.load_range(0, sizeof(uint64_t)); });
-  const uint64_t counter = *decode<uint64_t>(image.read(0, sizeof(uint64_t)));
-  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_EQ(counter, 1 + kForgottenUpdateCount));
+  expect_later_updates();
+}
+
+// No manager knows of the forgotten updates, and replica 2 lacks them.
+TEST_F(LiveSnapshotTest, RevertedPrimaryWithTheLongestLogLosesTheElection) {
+  run_ahead(3, /*stopped_indexes=*/{0, 3});
+  for (const size_t index : {1, 2}) get_replica(index).kill();
+  reuse_lsns(4 * kForgottenUpdateCount);
+  ASSERT_GT(get_replica(0).get_status().synced_lsn, later_lsn_);
+  replace_client();
+  restart_replica(0);
+  // Without the check in the election, replicas 0 and 2 would serve.
+  world_.get_network().partition_hosts(get_replica(0).address, get_replica(1).address);
+  restart_on_later_disks({2, 3});
+  EXPECT_EQ(read_counter(), 1 + kForgottenUpdateCount);
+  world_.get_network().heal_partitions();
+  expect_later_updates();
+}
+
+TEST_F(LiveSnapshotTest, FollowerStopsANodeThatHasPersistedBothBranches) {
+  run_ahead(3, /*stopped_indexes=*/{0, 3});
+  get_replica(1).kill();
+  reuse_lsns(4 * kForgottenUpdateCount);
+  restart_on_later_disks({2});
+  expect_data_loss();
+}
+
+TEST_F(LiveSnapshotTest, SuccessorStopsANodeThatHasPersistedAShorterBranch) {
+  run_ahead(3, /*stopped_indexes=*/{0, 3});
+  get_replica(1).kill();
+  reuse_lsns(2);
+  restart_on_later_disks({2});
+  world_.run_for(10s);
+  EXPECT_TRUE(get_node_status().needs_operator);
 }
 
 // Only replica 1 has the forgotten updates, and no manager knows of them.

@@ -240,7 +240,7 @@ TEST_F(RevertDetectionTest, RunningPrimaryBelowItsReportedPersistedLsnIsFenced) 
 // The second half of that state: the primary's log regains its length before the next report.
 class RevertedMemoryTest : public RevertDetectionTest {
  protected:
-  void regain_log_length(bool has_reported_heartbeat, bool restarts_replica = false) {
+  void regain_log_length(bool is_pinned, bool restarts_replica = false) {
     start_cluster(1);
     increment_counter();
     world_.run_for(3s);
@@ -254,7 +254,8 @@ class RevertedMemoryTest : public RevertDetectionTest {
       std::optional<Report> report = decode_message<Report>(event.data);
       if (!report) return {Bytes(event.data)};
       report->status.persisted_lsn = report->status.synced_lsn = report->status.last_lsn += 5;
-      if (has_reported_heartbeat) report->heartbeat_lsn = report->status.persisted_lsn;
+      report->persisted_position.position.lsn = report->status.persisted_lsn;
+      if (!is_pinned) report->persisted_position.replica_id = 0;
       is_reported = true;
       return {encode(Report::kType, *report)};
     });
@@ -271,7 +272,7 @@ class RevertedMemoryTest : public RevertDetectionTest {
 };
 
 TEST_F(RevertedMemoryTest, PrimaryThatHasRegainedItsLogLengthIsFenced) {
-  regain_log_length(/*has_reported_heartbeat=*/true);
+  regain_log_length(/*is_pinned=*/true);
   EXPECT_FALSE(get_replica(0).get_status().is_serving);
   EXPECT_EQ(salvage_after_refusal().read_counter(), 11);
 }
@@ -280,7 +281,7 @@ TEST_F(RevertedMemoryTest, PrimaryThatHasRegainedItsLogLengthIsFenced) {
 class LaterProofTest : public RevertedMemoryTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(LaterProofTest, ProofOfAnAbandonedTermHidesNoRevertedMemory) {
-  regain_log_length(/*has_reported_heartbeat=*/true);
+  regain_log_length(/*is_pinned=*/true);
   constexpr Ballot kAbandonedBallot = 100;
   DataLossClaim claim{.persisted_lsn = make_lsn(kAbandonedBallot, 1), .term_id = 1};
   claim.persistence_proof =
@@ -301,12 +302,12 @@ TEST_P(LaterProofTest, ProofOfAnAbandonedTermHidesNoRevertedMemory) {
 INSTANTIATE_TEST_SUITE_P(, LaterProofTest, testing::Bool());
 
 TEST_F(RevertedMemoryTest, RevertBeforeACrashIsDetected) {
-  regain_log_length(/*has_reported_heartbeat=*/true, /*restarts_replica=*/true);
-  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_FALSE(get_replica(0).get_status().is_serving));
+  regain_log_length(/*is_pinned=*/true, /*restarts_replica=*/true);
+  EXPECT_FALSE(get_replica(0).get_status().is_serving);
 }
 
 TEST_F(RevertedMemoryTest, RevertWithinTwoReportIntervalsIsDetected) {
-  regain_log_length(/*has_reported_heartbeat=*/false);
+  regain_log_length(/*is_pinned=*/false);
   EXPECT_FALSE(get_replica(0).get_status().is_serving);
 }
 
