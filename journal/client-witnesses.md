@@ -31,3 +31,6 @@ would be wrong: servers may forget the failure entry of a ballot without a data 
 finds the last of 4,001 clients (`OnePollFindsTheWitnessAmongThousandsOfClients`).
 
 **A test that depended on its seed.** `MissedHistoryTest` killed the only replica that kept its disk before that replica had written the last update. It now waits for that sync.
+
+**On real processes**, once, on a busy 32-core machine: 4,000 idle clients in 8 processes, one witness, and a reverted node and manager. The node waited for its current disks, and the other node
+served after 1.0 s. With those disks back and 500 clients paused, it served after 0.7 s.
