@@ -30,7 +30,7 @@ from mounts import (
     with_mount_modes,
 )
 from promises.clock import FaultClock
-from system_calls import get_error_number, map_privately
+from system_calls import map_privately
 
 pytestmark = requires_fuse
 FLOCK_FORMAT = "hhqqi4x"
