@@ -18,6 +18,8 @@ minitx_add_benchmark(sync_cost sync_cost.cc)
 minitx_add_benchmark(tls_cost tls_cost.cc)
 minitx_add_benchmark(storage_benchmark storage_benchmark.cc)
 target_link_libraries(storage_benchmark PRIVATE minitx_storage)
+minitx_add_benchmark(request_cost request_cost/main.cc request_cost/workload.cc)
+target_link_libraries(request_cost PRIVATE minitx_coordinator minitx_node minitx_storage)
 
 set(test_directory ${PROJECT_SOURCE_DIR}/tests)
 foreach(name simulated_commit_cost simulated_contention simulated_rollback)
