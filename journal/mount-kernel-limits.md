@@ -72,7 +72,7 @@ code; POSIX leaves open whether it shows later writes. Shared mappings are no lo
 ### KB2 and KB15: the kernel selects the offset of an append
 
 `fuse_direct_write_iter` calls `generic_write_checks`, which takes the offset from `i_size`, before its first request. The reply has only a count, which is both the result and the change of the offset.
-No error restarts the call, and `lseek(SEEK_CUR)` sends no request.
+No error restarts the call, and `lseek(SEEK_CUR)` sends no request. In a trace on Linux 7.3, each append sent only its `FUSE_WRITE`.
 
 | Case | Its request equals that of | Which R2 requires to |
 |---|---|---|
@@ -91,3 +91,4 @@ Write-only descriptors are now polled too, so the old size is at most 10 s old.
 ### TRUNC1
 
 After a failed asynchronous write, the kernel truncates the file to its own size, also if the write sent no request. That request equals an `ftruncate`.
+The resulting `EINTR` is not forced, except in a race: an `ftruncate` first sends `FUSE_GETXATTR`, during which the mount could correct the size. That is not built, because it would add a read to each truncation and `chown`.
