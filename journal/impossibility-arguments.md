@@ -18,12 +18,8 @@ seed further, and restarts the servers that are not reverted on its disks. That 
 | New: only the primary is reverted, and appends a few records. It then follows its successor with different bytes under equal LSNs. | The successor has more records of the ballot than their author. | The former primary erases its copy. | `RevertedPrimaryTest` |
 | New: that primary keeps its role beside a lagging follower. | The other follower's longer log, which only caused a reconnection | The primary resigns, and stops being a voter. | `PrimaryResignsBeforeAFollowerWithALongerLog` |
 
-The erasure is an exception to I6. A flag in memory would keep the old copy until the new one is complete, but a restart would then trust the diverged copy again.
-
-**Fixable, not fixed.** A primary that regains its log length, and then crashes or is deposed before a manager answers it, stays undetected
-(`RevertBeforeACrashIsDetected`, `DeposedPrimaryThatHasRegainedItsLogLengthReplacesItsCopy`). So does one that reports exactly the same LSN again, or that restarts before it meets its successor.
-LSNs cannot show these, but records can: the primary could log a random value with each report, and replicas and managers could compare the latest values. That changes the log, the
-snapshot and the managers' state. Clients and other nodes could also compare the persisted LSN that they have seen with that of a new connection.
+**Fixed later, by [digests](log-digests.md),** which replaced most of these checks. A primary that regained its log length stayed undetected if it crashed or was deposed
+before a manager answered it, reported exactly the same LSN again, or restarted before it met its successor. Clients and other nodes checked nothing.
 
 **Rejected.** A former primary could always truncate to its last acknowledged record. It would then forget records that may be persisted, which a voter must not.
 

@@ -34,3 +34,5 @@ raise the LSNs in a report instead. `OldDiskWithoutAWitnessServesNoOldBytes` and
 
 **Outcome.** An [attempt to refute these arguments](../impossibility-arguments.md) found that a restart of the manager leaves enough evidence, and that the revert of only the primary diverged its copy. It lists what is fixed and what remains.
 A restart now [polls the clients](../client-witnesses.md), so case (c) remains only for a client that does not answer in time.
+
+The remainder of (e) is closed by [a running digest of the log](../log-digests.md), which replaces the LSN checks above. Only a revert without a witness remains.

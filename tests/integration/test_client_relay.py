@@ -17,8 +17,8 @@ RELAYED_CLIENT_PURPOSE = 9
 
 
 def encode_hello(cluster_id, client_id, failure_epoch):
-    hello = struct.pack("<B4sHQBIQII", HELLO_TYPE, b"MNTX", PROTOCOL_VERSION, cluster_id,
-                        RELAYED_CLIENT_PURPOSE, 0, client_id, failure_epoch, 0)
+    hello = struct.pack("<B4sHQBIQIIQQQ", HELLO_TYPE, b"MNTX", PROTOCOL_VERSION, cluster_id,
+                        RELAYED_CLIENT_PURPOSE, 0, client_id, failure_epoch, 0, 0, 0, 0)
     return struct.pack("<I", len(hello)) + hello
 
 

@@ -13,6 +13,10 @@ namespace minitx {
 // Never 0, which stands for an unknown digest.
 using LogDigest = uint32_t;
 
+inline bool are_different_digests(LogDigest left, LogDigest right) {
+  return left != 0 && right != 0 && left != right;
+}
+
 struct LogPosition {
   Lsn lsn = 0;
   // The digest of the record that starts the ballot of `lsn`, which has the term id.

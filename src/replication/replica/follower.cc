@@ -233,7 +233,7 @@ bool Follower::handle_batch(ByteView batch, const Append& append) {
   if (session_.phase != Phase::kStreaming) return false;
   // A connection can outlast a revert of the primary.
   const LogDigest digest = copy_.get_digests().find_position(copy_.get_log().get_last_lsn()).digest;
-  if (digest != append.previous_digest && digest != 0 && append.previous_digest != 0) return false;
+  if (are_different_digests(digest, append.previous_digest)) return false;
   if (const Status status = copy_.append_batch(batch); !status.ok()) {
     spdlog::warn("a batch from the primary is refused: {}", status.message());
     return false;

@@ -74,6 +74,15 @@ bool ForkDetector::check_position(const LogPosition& position) {
   return false;
 }
 
+void ForkDetector::check_witnessed_lsn(Lsn lsn, LogDigest digest) {
+  const Lsn last_lsn = digests_.get_last_position().lsn;
+  const LogDigest own_digest = digests_.find_position(lsn).digest;
+  if ((is_author_ && get_lsn_ballot(lsn) == get_lsn_ballot(last_lsn) && lsn > last_lsn) ||
+      are_different_digests(digest, own_digest)) {
+    record_conflict(lsn);
+  }
+}
+
 void ForkDetector::check_persisted_positions(std::span<const PersistedPosition> positions,
                                              bool is_voter) {
   checked_positions_.clear();

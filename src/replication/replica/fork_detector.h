@@ -29,6 +29,8 @@ class ForkDetector {
 
   // Returns false, and records a conflict, if the log excludes `position`.
   bool check_position(const LogPosition& position);
+  // The same for a persisted record of a term of this log. `digest` is 0 if it is unknown.
+  void check_witnessed_lsn(Lsn lsn, LogDigest digest);
   // Checks CurrentBallot::persisted_positions.
   void check_persisted_positions(std::span<const PersistedPosition> positions, bool is_voter);
   // See Report::conflict_lsn.

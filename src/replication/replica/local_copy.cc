@@ -16,6 +16,8 @@ constexpr char kForeignPrefix[] = "foreign-";
 // On equal disks, one flush can take twice as long as another, because it waits for the running
 // sync.
 constexpr int kSlowSyncFactor = 4;
+// A client or a peer can expose a fork until this many further records have been appended.
+constexpr size_t kMinDigestCount = size_t{1} << 18;
 
 // Renames the files of `disk`, so that an erasure spares them.
 Status rename_foreign_files(Disk& disk, std::string prefix) {
@@ -349,7 +351,8 @@ void LocalCopy::start_due_checkpoint() {
     return checkpoint_timer_.start_after(kNextPassDelay, [this] { start_due_checkpoint(); });
   }
   get_log().seal_batch();
-  fork_detector_.get_digests().remove_before(std::min(get_log().get_start_lsn(), persisted_lsn_));
+  fork_detector_.get_digests().remove_before(std::min(get_log().get_start_lsn(), persisted_lsn_),
+                                             kMinDigestCount);
   storage_.begin_checkpoint(
       state_->serialize_snapshot(fork_detector_.serialize_state(persisted_lsn_)));
   if (!background_io_timer_.is_pending()) watch_background_io();

@@ -41,12 +41,15 @@ void LogDigests::add_batch(ByteView batch) {
   });
 }
 
-void LogDigests::remove_before(Lsn lsn) {
-  while (!runs_.empty() && runs_.front().get_last_lsn() < lsn) runs_.pop_front();
-  if (runs_.empty() || runs_.front().first_lsn >= lsn) return;
-  Run& run = runs_.front();
-  run.digests.erase(run.digests.begin(), run.digests.begin() + (lsn - run.first_lsn));
-  run.first_lsn = lsn;
+void LogDigests::remove_before(Lsn lsn, size_t min_kept_count) {
+  size_t count = 0;
+  for (const Run& run : runs_) count += run.digests.size();
+  for (; count > min_kept_count && runs_.front().first_lsn < lsn; --count) {
+    Run& run = runs_.front();
+    ++run.first_lsn;
+    run.digests.pop_front();
+    if (run.digests.empty()) runs_.pop_front();
+  }
 }
 
 void LogDigests::remove_after(Lsn lsn) {
@@ -79,8 +82,8 @@ LogPosition LogDigests::get_last_position() const {
 
 bool LogDigests::contradicts(const LogPosition& position) const {
   const LogPosition own = find_position(position.lsn);
-  return own.digest != 0 && own.term_digest == position.term_digest &&
-         own.digest != position.digest;
+  return own.term_digest == position.term_digest &&
+         are_different_digests(own.digest, position.digest);
 }
 
 }  // namespace minitx

@@ -27,8 +27,8 @@ class LogDigests {
   void add_record(Lsn lsn, ByteView payload);
   // Precondition: `batch` is verified.
   void add_batch(ByteView batch);
-  // Precondition: `lsn` is at most that of the last record.
-  void remove_before(Lsn lsn);
+  // Spares the last `min_kept_count` digests.
+  void remove_before(Lsn lsn, size_t min_kept_count);
   void remove_after(Lsn lsn);
   // Returns the digests from `first_lsn` on.
   std::vector<StoredRun> copy_runs(Lsn first_lsn) const;

@@ -70,6 +70,9 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Lsn get_last_lsn() const override { return last_lsn_; }
   Lsn get_replicated_lsn() const override { return links_.empty() ? last_lsn_ : replicated_lsn_; }
   Lsn get_persisted_lsn() const override { return copy_.get_persisted_lsn(); }
+  uint32_t find_digest(Lsn lsn) const override {
+    return copy_.get_digests().find_position(lsn).digest;
+  }
   TimePoint get_oldest_unpersisted_time() const override;
   Duration get_sync_latency() const override { return sync_latency_.get_value(); }
   uint64_t get_backlog_limit() const override {

@@ -208,6 +208,7 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
   if (hello.purpose == ConnectionPurpose::kAdministration) {
     return accept_tool(std::move(connection));
   }
+  if (participant_) check_witness(hello);
   if (participant_) return participant_->accept_connection(std::move(connection), hello);
   merge_logged_failures();
   send_failure_entries(*connection, failure_log_, hello.failure_log);
@@ -215,6 +216,16 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
                make_error(StatusCode::kUnavailable,
                           "the replica is not the serving primary: node_id={} address={}", node_id_,
                           address_));
+}
+
+void ReplicaCore::check_witness(const Hello& hello) {
+  ForkDetector& detector = copy_.get_fork_detector();
+  const LogDigest digest = prover_.verify_position(node_id_, hello.seen_lsn, hello.position_proof,
+                                                   copy_.get_failure_log());
+  if (digest != 0) detector.check_witnessed_lsn(hello.seen_lsn, digest);
+  if (hello.purpose == ConnectionPurpose::kPeer)
+    detector.check_witnessed_lsn(hello.known_persisted_lsn, /*digest=*/0);
+  if (detector.get_conflict_lsn() != 0) step_down();
 }
 
 void ReplicaCore::accept_primary(std::unique_ptr<Connection> connection, const Hello& hello) {

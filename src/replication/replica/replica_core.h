@@ -48,6 +48,8 @@ class ReplicaCore final : private LocalCopy::Observer,
   // Connections, in replica_core.cc.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   bool should_relay_peer(const Hello& hello, const FailureEntry& entry);
+  // Compares the log with what the sender has seen of it.
+  void check_witness(const Hello& hello);
   void accept_primary(std::unique_ptr<Connection> connection, const Hello& hello);
   void accept_tool(std::unique_ptr<Connection> connection);
   bool handle_backup_request(uint64_t tool_id, ByteView message);
@@ -164,6 +166,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   Task on_stopped_;
   uint64_t promotion_count_ = 0;
 
+  PersistenceProver prover_{config_};
   LocalCopy copy_;
   Follower follower_;
   std::unique_ptr<Primary> primary_;

@@ -127,10 +127,11 @@ void Participant::accept_connection(std::unique_ptr<Connection> connection, cons
 }
 
 void Participant::send_welcome(InboundConnection& connection) {
-  const uint64_t proof = replies_.update_reported_lsn(connection);
-  connection.get_channel().send(Welcome{connection.get_token(),
-                                        context_.state.get_failure_log().create_summary(),
-                                        connection.reported_lsn, term_id_, proof});
+  Welcome welcome{.token = connection.get_token(),
+                  .failure_log = context_.state.get_failure_log().create_summary(),
+                  .term_id = term_id_};
+  replies_.add_persisted_lsn(connection, welcome);
+  connection.get_channel().send(welcome);
 }
 
 Status Participant::merge_failure_entries(const FailureEntries& message) {

@@ -48,6 +48,8 @@ class ReplicatedLog {
   virtual Lsn get_replicated_lsn() const = 0;
   // Synced on a majority.
   virtual Lsn get_persisted_lsn() const = 0;
+  // Returns the running digest of the log at a recent record, or 0.
+  virtual uint32_t find_digest(Lsn /*lsn*/) const { return 0; }
   // Returns when the oldest unpersisted immediate record was appended; now if there is none.
   virtual TimePoint get_oldest_unpersisted_time() const = 0;
   // Returns the smoothed time from the append of an immediate record to its persistence.

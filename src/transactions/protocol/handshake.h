@@ -52,7 +52,14 @@ struct Hello {
   // membership: its digest to a manager, and its version to a replica. A command sends 0.
   uint64_t sender_id = 0;
   FailureLogSummary failure_log;
-  MINITX_FIELDS(magic, version, cluster_id, purpose, node_id, sender_id, failure_log)
+  // The last persisted LSN and position_proof that a client or peer has received from the node. A
+  // revert of the primary's memory ends its connections, so each new one lets it check its log.
+  Lsn seen_lsn = 0;
+  uint64_t position_proof = 0;
+  // Only for kPeer: the node's persisted LSN, as the sender knows it from any source.
+  Lsn known_persisted_lsn = 0;
+  MINITX_FIELDS(magic, version, cluster_id, purpose, node_id, sender_id, failure_log, seen_lsn,
+                position_proof, known_persisted_lsn)
 };
 
 // The last message before a close. Only kUnavailable and kResourceExhausted are worth a retry.

@@ -225,6 +225,8 @@ Status NodeLink::receive_message(ByteView input, Message& message, Handler handl
   }
   if constexpr (requires { message.persisted_lsn; }) {
     if constexpr (requires { message.persistence_proof; }) {
+      if (message.position_proof != 0)
+        routes_.record_position(message.persisted_lsn, message.position_proof);
       const DurabilityTable& durability = context_.durability;
       if (message.persistence_proof != 0 && !durability.get_data_losses().contains(node_id_)) {
         const FailureEntry* entry = routes_.find_primary();

@@ -53,16 +53,38 @@ uint64_t PersistenceProver::compute_proof(NodeId node_id, Lsn persisted_lsn, uin
   CachedProof& cached = cached_proofs_[node_id];
   if (cached.lsn_and_term_id == std::pair(persisted_lsn, term_id)) return cached.proof;
   cached.lsn_and_term_id = {persisted_lsn, term_id};
-  const std::array<uint64_t, 3> message = {node_id, persisted_lsn, term_id};
+  return cached.proof = compute_tag(std::array<uint64_t, 3>{node_id, persisted_lsn, term_id});
+}
+
+uint64_t PersistenceProver::compute_tag(std::span<const uint64_t> message) {
   EVP_MAC_CTX* context = mac_context_.get();
+  uint64_t tag = 0;
   const bool is_computed =
       EVP_MAC_init(context, key_.data(), key_.size(), nullptr) == 1 &&
       EVP_MAC_update(context, reinterpret_cast<const unsigned char*>(message.data()),
-                     sizeof(message)) == 1 &&
-      EVP_MAC_final(context, reinterpret_cast<unsigned char*>(&cached.proof), nullptr,
-                    sizeof(cached.proof)) == 1;
-  MINITX_CHECK(is_computed, "SipHash has failed: node_id={}", node_id);
-  return cached.proof;
+                     message.size_bytes()) == 1 &&
+      EVP_MAC_final(context, reinterpret_cast<unsigned char*>(&tag), nullptr, sizeof(tag)) == 1;
+  MINITX_CHECK(is_computed, "SipHash has failed: input_bytes={}", message.size_bytes());
+  return tag;
+}
+
+uint64_t PersistenceProver::prove_position(NodeId node_id, Lsn persisted_lsn, uint32_t digest,
+                                           const FailureLog& failure_log) {
+  const std::array<uint64_t, 3> position = {node_id, persisted_lsn, digest};
+  if (position == cached_position_) return cached_position_proof_;
+  const FailureEntry* entry = failure_log.find_entry(node_id, get_lsn_ballot(persisted_lsn));
+  if (entry == nullptr || digest == 0) return 0;
+  cached_position_ = position;
+  const uint64_t tag =
+      compute_tag(std::array<uint64_t, 4>{node_id, persisted_lsn, entry->term_id, digest});
+  return cached_position_proof_ = tag << 32 | digest;
+}
+
+uint32_t PersistenceProver::verify_position(NodeId node_id, Lsn persisted_lsn,
+                                            uint64_t position_proof,
+                                            const FailureLog& failure_log) {
+  const auto digest = static_cast<uint32_t>(position_proof);
+  return prove_position(node_id, persisted_lsn, digest, failure_log) == position_proof ? digest : 0;
 }
 
 ProvenWatermark PersistenceProver::prove_watermark(NodeId node_id, Lsn persisted_lsn,

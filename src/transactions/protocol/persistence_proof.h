@@ -41,15 +41,28 @@ class PersistenceProver {
   ProvenWatermark prove_watermark(NodeId node_id, Lsn persisted_lsn, const FailureLog& failure_log);
   bool verify_watermark(const ProvenWatermark& watermark, const FailureLog& failure_log);
 
+  // Returns a position proof: the log's `digest` at `persisted_lsn`, and a 32-bit tag of both.
+  // Returns 0 if `digest` is 0, or if `failure_log` lacks the ballot. Repeating the last call costs
+  // nothing.
+  uint64_t prove_position(NodeId node_id, Lsn persisted_lsn, uint32_t digest,
+                          const FailureLog& failure_log);
+  // Returns the digest in `position_proof`, or 0 if that proof is invalid.
+  uint32_t verify_position(NodeId node_id, Lsn persisted_lsn, uint64_t position_proof,
+                           const FailureLog& failure_log);
+
  private:
   struct CachedProof {
     std::optional<std::pair<Lsn, uint64_t>> lsn_and_term_id;
     uint64_t proof = 0;
   };
 
+  uint64_t compute_tag(std::span<const uint64_t> message);
+
   std::array<unsigned char, 16> key_{};
   std::unique_ptr<evp_mac_ctx_st, void (*)(evp_mac_ctx_st*)> mac_context_;
   std::vector<CachedProof> cached_proofs_;  // By node id.
+  std::array<uint64_t, 3> cached_position_{};
+  uint64_t cached_position_proof_ = 0;
 };
 
 }  // namespace minitx

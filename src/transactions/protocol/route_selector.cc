@@ -74,6 +74,10 @@ Hello RouteSelector::create_hello() const {
   Hello hello = context_.hello;
   hello.node_id = node_id_;
   hello.failure_log = context_.durability.get_failure_log().create_summary();
+  hello.seen_lsn = seen_lsn_;
+  hello.position_proof = position_proof_;
+  if (context_.is_peer())
+    hello.known_persisted_lsn = context_.durability.get_persisted_lsn(node_id_);
   return hello;
 }
 

@@ -74,6 +74,11 @@ class RouteSelector {
   uint32_t get_failure_count() const { return failure_count_; }
   void reset_failures() { failure_count_ = 0; }
   bool was_refused() const { return was_refused_; }
+  // Sets Hello::seen_lsn and Hello::position_proof of the later connections.
+  void record_position(Lsn persisted_lsn, uint64_t position_proof) {
+    seen_lsn_ = persisted_lsn;
+    position_proof_ = position_proof;
+  }
 
  private:
   // Returns no replicas if the membership lacks the node.
@@ -87,6 +92,8 @@ class RouteSelector {
 
   const RouteContext& context_;
   const NodeId node_id_;
+  Lsn seen_lsn_ = 0;
+  uint64_t position_proof_ = 0;
   const Responsiveness& responsiveness_;
   RouteCallback on_better_route_;
   std::string address_;

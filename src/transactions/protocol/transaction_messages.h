@@ -90,7 +90,9 @@ struct Welcome {
   // the managers were reverted together, and have used the ballot again (S14).
   uint64_t term_id = 0;
   uint64_t persistence_proof = 0;  // For persisted_lsn; see PersistenceProver.
-  MINITX_COMPACT_FIELDS(token, failure_log, persisted_lsn, term_id, persistence_proof)
+  uint64_t position_proof = 0;
+  MINITX_COMPACT_FIELDS(token, failure_log, persisted_lsn, term_id, persistence_proof,
+                        position_proof)
 };
 
 struct NodeAddress {
@@ -203,12 +205,13 @@ struct Reply {
   FailureEpoch failure_epoch = 0;  // Of the sender, for kUnknown to a resolver.
   // 0 for a peer, and if the connection has had this persisted_lsn before.
   uint64_t persistence_proof = 0;
+  uint64_t position_proof = 0;
   // For a vote or a commit of an update with several participants: they cover the points of other
   // nodes that `vector` omits, but that the sender could still find in its log after a crash (S17).
   ProvenWatermarks watermarks;
-  MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, persistence_proof, vector, votes, data,
-                        failed_positions, refusal_code, reservation_queues, latest_start_time,
-                        failure_epoch, watermarks)
+  MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, persistence_proof, position_proof,
+                        vector, votes, data, failed_positions, refusal_code, reservation_queues,
+                        latest_start_time, failure_epoch, watermarks)
 };
 
 // Returns whether `reply` is a vote or a commit of an update with several participants.
@@ -253,7 +256,8 @@ struct Watermark {
   static constexpr MessageType kType = 23;
   Lsn persisted_lsn = 0;
   uint64_t persistence_proof = 0;
-  MINITX_COMPACT_FIELDS(persisted_lsn, persistence_proof)
+  uint64_t position_proof = 0;
+  MINITX_COMPACT_FIELDS(persisted_lsn, persistence_proof, position_proof)
 };
 
 // Participant to client: the attempt's locks block another request.

@@ -26,8 +26,15 @@ class LiveSnapshotTest : public RecoveryCluster {
     for (const size_t index : stopped_indexes) later.machines_[index].kill();
     for (int count = 0; count < kForgottenUpdateCount; ++count) later.increment_counter();
     later.world_.run_for(3s);
+    later.world_.get_network().set_message_editor([&](const MessageEvent& event) {
+      const std::optional<Hello> hello = decode_message<Hello>(event.data);
+      if (hello && hello->purpose == ConnectionPurpose::kClient) later_hello_ = *hello;
+      return std::vector{Bytes(event.data)};
+    });
     later_lsn_ = later.get_replica(0).get_status().last_lsn;
-    later_disks_ = later.crash_cluster();
+    later_disks_ = later.take_snapshots();
+    later.restart_replica(0);
+    later.execute(Minitransaction().read(0, 0, 1), {.timeout = 1s});
   }
 
   // The indexes are those of machines_, in which the manager is the first.
@@ -79,6 +86,8 @@ class LiveSnapshotTest : public RecoveryCluster {
 
   // The end of the log in the second cluster.
   Lsn later_lsn_ = 0;
+  // What the client of the second cluster sends when it reconnects.
+  Hello later_hello_;
 
  private:
   void TestBody() override {}
@@ -225,6 +234,51 @@ TEST_F(LiveSnapshotTest, PrimaryResignsBeforeAFollowerWithALongerLog) {
   EXPECT_EQ(read_counter(), 1 + kForgottenUpdateCount);
   expect_equal_images();
 }
+
+// The parameter is the number of updates after the revert.
+class ClientWitnessOfRevertTest : public LiveSnapshotTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    run_ahead(3, /*stopped_indexes=*/{0});
+    reuse_lsns(GetParam());
+  }
+
+  void send_hello(const Hello& hello) {
+    for (size_t index = 0; index < 3; ++index) {
+      MessageChannel channel([](ByteView) { return true; }, [] {});
+      channel.connect(client_process_, get_replica(index).address);
+      channel.send(hello);
+      world_.run_for(100ms);
+    }
+  }
+};
+
+TEST_P(ClientWitnessOfRevertTest, ConnectionOfAClientDeposesThePrimary) {
+  send_hello(later_hello_);
+  EXPECT_FALSE(get_replica(0).get_status().is_serving);
+  // Otherwise the client finds its LSN lost in the successor's failure entry.
+  if (GetParam() > kForgottenUpdateCount) return expect_data_loss();
+  EXPECT_TRUE(get_manager().manager->get_failure_log().is_lost(0, later_hello_.seen_lsn));
+}
+
+TEST_P(ClientWitnessOfRevertTest, LsnOfAnotherNodeDeposesOnlyAPrimaryWithAShorterLog) {
+  send_hello({.cluster_id = config_.cluster_id,
+              .purpose = ConnectionPurpose::kPeer,
+              .sender_id = 1,
+              .known_persisted_lsn = later_hello_.seen_lsn});
+  EXPECT_EQ(get_replica(0).get_status().is_serving, GetParam() > kForgottenUpdateCount);
+}
+
+TEST_P(ClientWitnessOfRevertTest, InvalidProofDeposesNobody) {
+  Hello hello = later_hello_;
+  ++hello.position_proof;
+  hello.known_persisted_lsn = hello.seen_lsn;
+  send_hello(hello);
+  EXPECT_TRUE(get_replica(0).get_status().is_serving);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ClientWitnessOfRevertTest,
+                         testing::Values(0, 4 * kForgottenUpdateCount));
 
 TEST_F(LiveSnapshotTest, RevertWithoutAWitnessServesNoOldBytes) {
   run_ahead(1, /*stopped_indexes=*/{0});

@@ -113,8 +113,7 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
     }
   }
   durability.prune_vector(reply.vector);
-  reply.persistence_proof = update_reported_lsn(*connection);
-  reply.persisted_lsn = connection->reported_lsn;
+  add_persisted_lsn(*connection, reply);
   // A client knows its own id, which is random and so the longest field.
   if (connection->is_client() && reply.attempt_id.client_id == connection->get_client_id()) {
     reply.attempt_id.client_id = 0;
@@ -155,16 +154,10 @@ void ReplyQueue::add_watch(Token token, Lsn lsn) {
   }
 }
 
-uint64_t ReplyQueue::update_reported_lsn(InboundConnection& connection) {
-  const Lsn lsn = context_.get_persisted_lsn();
-  const bool is_new = std::exchange(connection.reported_lsn, lsn) != lsn;
-  if (!is_new || !connection.is_client()) return 0;
-  return context_.prove_watermark(context_.node_id).persistence_proof;
-}
-
 void ReplyQueue::send_watermark(InboundConnection& connection) {
-  const uint64_t proof = update_reported_lsn(connection);
-  connection.get_channel().send(Watermark{connection.reported_lsn, proof});
+  Watermark watermark;
+  add_persisted_lsn(connection, watermark);
+  connection.get_channel().send(watermark);
 }
 
 void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {

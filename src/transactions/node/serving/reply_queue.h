@@ -52,8 +52,19 @@ class ReplyQueue {
   // Sends a Watermark once `lsn` is persisted.
   void add_watch(Token token, Lsn lsn);
   void handle_log_progress();
-  // Sets `reported_lsn` for a message that follows, and returns its persistence_proof.
-  uint64_t update_reported_lsn(InboundConnection& connection);
+  // Sets the persisted_lsn of a message for `connection`, and its proofs if that LSN is new there.
+  template <typename Message>
+  void add_persisted_lsn(InboundConnection& connection, Message& message) {
+    const Lsn lsn = message.persisted_lsn = context_.get_persisted_lsn();
+    const bool is_new = std::exchange(connection.reported_lsn, lsn) != lsn;
+    message.persistence_proof = is_new && connection.is_client()
+                                    ? context_.prove_watermark(context_.node_id).persistence_proof
+                                    : 0;
+    message.position_proof = is_new ? context_.prover.prove_position(
+                                          context_.node_id, lsn, context_.log.find_digest(lsn),
+                                          context_.state.get_failure_log())
+                                    : 0;
+  }
   // Later replies tell the start time of this prepare to the clients whose clocks are behind.
   void record_start_time(InboundConnection& connection, Duration start_time);
 
