@@ -12,6 +12,9 @@
  *   - no disk still holds the record, unless there are two such reverts.
  * Liveness: see check_availability. Each NO_* macro removes one rule, and must make an assertion
  * fail. With FALSE_STATEMENT, `resume` may name a disk that still exists.
+ *
+ * With EXCLUSION, a primary of three replicas may stop counting one (docs/recovery.md). With
+ * SHARED_DISK too, the revert of one replica's disk may revert the managers.
  */
 
 #ifndef REPLICA_COUNT
@@ -54,6 +57,7 @@ typedef Replica {
   bit is_serving;
   bit is_voter;
   bit is_intact;
+  unsigned excluded_set : 3; /* Of a primary: the replica that it does not count. */
   bit is_reverted; /* Only the assertions read it. */
 }
 
@@ -66,11 +70,13 @@ byte witnessed_records;
 bit has_final_report;  /* That primary has reported its persisted LSN after it stopped serving. */
 bit has_own_history = true; /* The managers have lost no state since they appended that entry. */
 bit is_ballot_confirmed = true;
+byte stored_excluded_set;
 
 /* Only the assertions read these. */
 byte latest_ballot = 1;
 byte acknowledged_records;
 bit are_managers_reverted;
+byte first_excluded_set; /* The last one that the managers stored in ballot 1. */
 
 byte fenced_set;
 hidden byte i, record, missing_records, best_id, best_log, intact_count;
@@ -103,6 +109,12 @@ hidden byte has_holder, has_higher_ballot, is_electable;
 #define MAY_OMIT_REPLICAS (accounted_count >= HALF + 1)
 #elif defined(NO_PARTIAL_QUORUM)
 #define MAY_OMIT_REPLICAS false
+#elif defined(EXCLUSION)
+#define MAY_OMIT_REPLICAS \
+  (IS_HISTORY_COMPLETE && stored_excluded_set && PASSES_UNLESS_EXCLUDED(0) && \
+   PASSES_UNLESS_EXCLUDED(1) && PASSES_UNLESS_EXCLUDED(2))
+#define PASSES_UNLESS_EXCLUDED(id) \
+  (CONTAINS(stored_excluded_set, id) || (CONTAINS(fenced_set, id) && HAS_COPY(id)))
 #else
 #define MAY_OMIT_REPLICAS (copy_count >= HALF + 1)
 #endif
@@ -135,6 +147,12 @@ hidden byte has_holder, has_higher_ballot, is_electable;
 #define COUNTS_OLD_COPIES (HAS_RUNNING_SURVIVOR || has_final_report)
 #else
 #define COUNTS_OLD_COPIES HAS_COMPLETE_COPY
+#endif
+
+#ifdef SHARED_DISK
+#define IS_SEPARATE_REVERT (hidden_revert_count == 0 || ARE_ALL_ACCOUNTED)
+#else
+#define IS_SEPARATE_REVERT true
 #endif
 
 #ifdef NO_WITNESS
@@ -173,7 +191,7 @@ inline plan_recovery(has_resume) {
     :: else -> accounted_count = accounted_count + (has_resume && MAY_BE_NAMED(i))
     fi
   }
-  hidden_revert_count = hidden_revert_count + (are_managers_reverted && !has_higher_ballot);
+  hidden_revert_count = hidden_revert_count + (are_managers_reverted && !has_higher_ballot && IS_SEPARATE_REVERT);
   copy_count = (COUNTS_OLD_COPIES -> intact_count : copy_count);
   is_electable = best_log != 0 && SATISFIES_WITNESS &&
                  (voter_count >= MAJORITY || HAS_RESTART_QUORUM ||
@@ -209,6 +227,8 @@ inline check_availability() {
      fenced_set = ALL_REPLICAS - (1 << id);
      plan_recovery(self.log == 0);
      assert(is_electable || (self.log != 0 && (faulty_disk_count > 0 || REPLICA_COUNT < 4)));
+     assert(is_electable || faulty_disk_count > 0 || !IS_HISTORY_COMPLETE ||
+            !CONTAINS(stored_excluded_set, id));
      fenced_set = 0
   :: else
   fi
@@ -217,6 +237,7 @@ inline check_availability() {
 inline adopt_ballot(replica_id, new_ballot) {
   replicas[replica_id].ballot = new_ballot;
   replicas[replica_id].is_primary = false;
+  replicas[replica_id].excluded_set = 0;
   replicas[replica_id].is_serving = false
 }
 
@@ -233,6 +254,9 @@ inline promote_best_replica() {
   }
   replicas[best_id].is_primary = true;
   replicas[best_id].is_voter = true;
+#ifndef NO_INHERITED_EXCLUSION
+  replicas[best_id].excluded_set = stored_excluded_set;
+#endif
   replicas[best_id].log = best_log | START_RECORD(latest_ballot)
 }
 
@@ -247,6 +271,7 @@ inline lose_manager_state() {
   manager_ballot = 1;
   entry_primary_id = 0;
   witnessed_records = 0;
+  stored_excluded_set = 0;
   has_final_report = false;
   is_ballot_confirmed = false;
   for (i : 0 .. REPLICA_COUNT - 1) { replicas[i].watermark = 0 }
@@ -278,7 +303,8 @@ inline find_persisted_record() {
   :: record >= START_RECORD(self.ballot) ->
      copy_count = 0;
      for (i : 0 .. REPLICA_COUNT - 1) {
-       copy_count = copy_count + (replicas[i].ballot == self.ballot && (replicas[i].synced_log & record))
+       copy_count = copy_count + (replicas[i].ballot == self.ballot && (replicas[i].synced_log & record) &&
+                                  !CONTAINS(self.excluded_set, i))
      }
      if
      :: copy_count >= MAJORITY -> break
@@ -315,6 +341,7 @@ end:
        :: record != 0 ->
           self.is_serving = true;
           entry_primary_id = id;
+          stored_excluded_set = (are_managers_reverted -> self.excluded_set : stored_excluded_set);
           witnessed_records = witnessed_records | START_RECORD(self.ballot);
           has_own_history = true;
 #ifndef NO_FINAL_REPORT_RESET
@@ -337,6 +364,32 @@ end:
        restart()
      }
   :: d_step { self.is_voter -> restart() }
+#ifdef EXCLUSION
+  :: d_step { self.is_serving && !self.excluded_set -> self.excluded_set = 1 << PEER(1) }
+  :: d_step { self.is_serving && !self.excluded_set -> self.excluded_set = 1 << PEER(2) }
+  :: d_step { /* The managers store the exclusion once both other replicas have every record. */
+       self.is_serving && self.excluded_set && self.ballot == manager_ballot ->
+       missing_records = 0;
+#ifndef NO_SYNC_BEFORE_EXCLUSION
+       for (i : 0 .. REPLICA_COUNT - 1) {
+         missing_records = missing_records ||
+             (!CONTAINS(self.excluded_set, i) &&
+              (replicas[i].ballot != self.ballot || replicas[i].synced_log != self.log))
+       }
+#endif
+       stored_excluded_set = (missing_records -> stored_excluded_set : self.excluded_set);
+#ifdef MANAGER_LOSS
+       first_excluded_set = (latest_ballot == 1 -> stored_excluded_set : first_excluded_set)
+#endif
+     }
+  :: d_step { /* The primary counts the replica again. */
+       self.excluded_set && self.ballot == manager_ballot ->
+#ifndef NO_STORED_INCLUSION
+       stored_excluded_set = 0;
+#endif
+       self.excluded_set = 0
+     }
+#endif
   :: d_step { /* The disk is reverted by one more record. */
        self.is_intact && self.synced_log > 1 ->
        faulty_disk_count = 0;
@@ -392,6 +445,9 @@ end:
   :: d_step { /* A majority is reverted. */
        lose_manager_state();
        has_own_history = true;
+#if !defined(SHARED_DISK) || defined(NO_INDEPENDENT_MANAGERS)
+       stored_excluded_set = first_excluded_set;
+#endif
        are_managers_reverted = true
      }
 #endif

@@ -21,6 +21,7 @@ from promises.faults.context import (
     Fault, FaultContext, Steps, cut_power, start_servers, stop_servers,
 )
 from promises.faults.damage import is_directory_intact
+from promises.faults.exclusions import restart_without_excluded_replica
 from promises.faults.membership import (
     COMMAND_RUNNERS, CommandRunner, add_managers_in_partition, add_node, move_released_replica,
     replace_destroyed_replica, replace_two_replicas, resume_without_paused_replica,
@@ -242,6 +243,10 @@ def replace_replicas(run: Run) -> None:
     run.inject_faults()
 
 
+def exclude_replicas(run: Run) -> None:
+    run_episodes(run, [Fault(restart_without_excluded_replica, ("disk", "replicas"))] * 2)
+
+
 def grow_cluster(run: Run) -> None:
     """Precondition: RunOptions.has_one_manager."""
     if not run.cluster.options.use_etcd:
@@ -345,6 +350,7 @@ def index_scenarios(*functions: Callable[[Run], None]) -> dict[str, Callable[[Ru
 SCENARIOS = index_scenarios(
     fail_proxies, stall_proxy_clients, kill_ring_writers, damage_idle_replicas, move_manager,
     enlarge_nodes, replace_replicas, grow_cluster, resume_nodes, inject_persistent_faults,
+    exclude_replicas,
 )
 RELEASE_SCENARIOS = index_scenarios(
     upgrade_cluster, fail_mixed_versions, fail_during_upgrade, upgrade_stopped_cluster

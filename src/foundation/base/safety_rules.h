@@ -38,24 +38,28 @@ enum class SafetyRule : uint8_t {
   kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.
   kRestoredAborts,              // A restore aborts the votes that were aborted after the cut.
   // A unit test disables each of these; see SAFETY_RULE_TEST_F.
-  kIntactMajority,      // An election without voters needs half of the copies intact.
-  kReplicaWatermarks,   // A copy that ends below its watermark counts as empty.
-  kRestartQuorum,       // A restart needs two members of every majority.
-  kCompleteSurvivor,    // A sole survivor resumes only with a proof that it is complete.
-  kReplacementQuorum,   // The replicas that a replacement leaves hold a quorum.
-  kSyncedMembership,    // A change succeeds only once a majority of each affected node has it.
-  kConfirmedManagers,   // An empty manager uses only a list that replicas have confirmed.
-  kLatestManagers,      // A leader steps down when a replica knows a later list of managers.
-  kDirectoryAddress,    // A data directory counts only at the address that it stores.
-  kSalvageTruncation,   // A salvage omits the records that a failure entry has lost.
-  kSalvageQuorum,       // A salvage calls a node complete only with the quorum of a restart.
-  kSalvageDependents,   // A salvage undoes nothing for a record that an incomplete node lacks.
-  kStoredPromises,      // A manager's vote counts only once it is synced.
-  kKeptDamagedCopy,     // Damaged data stays until its replacement is durable.
-  kMeasuredBacklog,     // S11: early results cover only as many bytes as the disks write in time.
-  kSharedPoints,        // S17
-  kPersistenceProofs,   // S17
-  kLogDigests,          // Equal LSNs name equal logs only if their digests are equal too.
+  kIntactMajority,     // An election without voters needs half of the copies intact.
+  kReplicaWatermarks,  // A copy that ends below its watermark counts as empty.
+  kRestartQuorum,      // A restart needs two members of every majority.
+  kCompleteSurvivor,   // A sole survivor resumes only with a proof that it is complete.
+  kReplacementQuorum,  // The replicas that a replacement leaves hold a quorum.
+  kStoredInclusion,    // An excluded replica counts only once the managers have stored its return.
+  kIndependentManagers,  // No election relies on an exclusion that one reverted host could restore.
+  kFinishedMove,         // No replica is promoted between the swap and the end of a move.
+  kPairedLearner,      // A learner replaces a replica only while the primary counts the two as one.
+  kSyncedMembership,   // A change succeeds only once a majority of each affected node has it.
+  kConfirmedManagers,  // An empty manager uses only a list that replicas have confirmed.
+  kLatestManagers,     // A leader steps down when a replica knows a later list of managers.
+  kDirectoryAddress,   // A data directory counts only at the address that it stores.
+  kSalvageTruncation,  // A salvage omits the records that a failure entry has lost.
+  kSalvageQuorum,      // A salvage calls a node complete only with the quorum of a restart.
+  kSalvageDependents,  // A salvage undoes nothing for a record that an incomplete node lacks.
+  kStoredPromises,     // A manager's vote counts only once it is synced.
+  kKeptDamagedCopy,    // Damaged data stays until its replacement is durable.
+  kMeasuredBacklog,    // S11: early results cover only as many bytes as the disks write in time.
+  kSharedPoints,       // S17
+  kPersistenceProofs,  // S17
+  kLogDigests,         // Equal LSNs name equal logs only if their digests are equal too.
   kClientConsultation,  // A restart first asks the connected clients for their proofs.
 };
 

@@ -59,6 +59,11 @@ struct Settings {
   // followers, whereas a primary confirms the reads of all clients with one. Turn it on where round
   // trips are slow and CPU time is to spare. See journal/client-confirmed-reads.md.
   bool client_confirms_reads = false;
+  // True: no disk fault reverts both a manager and a replica of its host. Two hosts that have both
+  // then restart a node without its excluded third replica. It is off because the two share a disk
+  // by default, whose revert would then lose updates. Turn it on if they are on separate devices,
+  // and no host is ever restored from a snapshot. See journal/excluded-replicas.md.
+  bool managers_have_own_disks = false;
 
   // These override the defaults of ReplicaOptions, StorageOptions and NetworkOptions.
   std::optional<Duration> primary_timeout;
@@ -91,6 +96,7 @@ void visit_settings(SettingsType& settings, Visitor visit) {
   visit("max_queued_request_bytes", settings.max_queued_request_bytes);
   visit("max_requests_per_pass", settings.max_requests_per_pass);
   visit("client_confirms_reads", settings.client_confirms_reads);
+  visit("managers_have_own_disks", settings.managers_have_own_disks);
   visit("primary_timeout", settings.primary_timeout);
   visit("catch_up_bytes_per_second", settings.catch_up_bytes_per_second);
   visit("checkpoint_log_bytes", settings.checkpoint_log_bytes);

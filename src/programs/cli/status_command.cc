@@ -30,6 +30,7 @@ Json describe_replica(const ReplicaConfig& config, const ReplicaStatus& replica)
           {"data_directory", config.data_directory},
           {"zone", config.zone},
           {"problem", replica.problem},
+          {"excluded", replica.is_excluded},
           {"last_lsn", replica.last_lsn},
           {"synced_lsn", replica.synced_lsn},
           {"persisted_lsn", replica.persisted_lsn},

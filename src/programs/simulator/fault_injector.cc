@@ -96,6 +96,28 @@ void FaultInjector::inject_lasting_replica_fault() {
   }
 }
 
+bool FaultInjector::restart_without_excluded_replica() {
+  const auto is_excluded = [this](const ReplicaHost* host) {
+    return !host->is_running() &&
+           std::ranges::any_of(cluster_.get_managers(), [&](const auto& manager) {
+             if (manager->get_leader() == nullptr) return false;
+             const NodeStatus node =
+                 manager->get_leader()->get_cluster_status().nodes.at(host->get_node_id());
+             const auto config = std::ranges::find(node.config.replicas, host->get_address(),
+                                                   &ReplicaConfig::address);
+             return node.replicas.at(config - node.config.replicas.begin()).is_excluded;
+           });
+  };
+  const auto excluded = std::ranges::find_if(replicas_, is_excluded);
+  if (excluded == replicas_.end()) return false;
+  for (const auto& host : cluster_.get_replicas((*excluded)->get_node_id())) {
+    if (host.get() == *excluded || random_.draw_chance(0.3)) continue;
+    host->crash(draw_crash_kind());
+    host->start();
+  }
+  return true;
+}
+
 void FaultInjector::end_lasting_fault() {
   std::vector<Task> tasks = *std::exchange(lasting_fault_ends_, std::nullopt);
   for (Task& task : tasks) task();

@@ -25,6 +25,9 @@ class FaultInjector {
   void run_faults();
   // Injects one fault that must not stop any node for long. Precondition: the cluster is healthy.
   void begin_lasting_fault();
+  // Crashes and starts other replicas of a node whose excluded replica that fault has stopped.
+  // Returns false if there is none.
+  bool restart_without_excluded_replica();
   void end_lasting_fault();
 
  private:

@@ -123,6 +123,10 @@ class Simulation {
       const WorldTime fault_time = state_.world.get_time();
       clients_.start_burst(kHealedOperationCount);
       MINITX_RETURN_IF_ERROR(wait_until_settled());
+      if (faults_.restart_without_excluded_replica()) {
+        clients_.start_burst(kHealedOperationCount);
+        MINITX_RETURN_IF_ERROR(wait_until_settled());
+      }
       if (state_.world.get_time() - fault_time >= state_.scenario.settings.client_expiry) {
         clients_.declare_impaired_clients_expired();
       }

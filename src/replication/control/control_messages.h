@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "control/exclusion.h"
 #include "control/log_position.h"
 #include "control/replica_status.h"
 #include "protocol/handshake.h"
@@ -62,9 +63,10 @@ struct Report {
   Lsn watermark_lsn = 0;
   // The number of managers that answer the replica's probes, or 0 if there is only one manager.
   uint32_t answering_manager_count = 0;
+  Exclusion exclusion;  // Only of a primary.
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
                 reaches_follower_majority, last_position, persisted_position, checked_positions,
-                conflict_lsn, watermark_lsn, answering_manager_count)
+                conflict_lsn, watermark_lsn, answering_manager_count, exclusion)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
@@ -77,7 +79,8 @@ struct CurrentBallot {
   bool diverges_from_majority = false;
   // The receiver compares these with its log.
   std::vector<PersistedPosition> persisted_positions;
-  MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, persisted_positions)
+  Exclusion stored_exclusion;
+  MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, persisted_positions, stored_exclusion)
 };
 
 // Makes the receiver the primary of `ballot`, if its log still ends at `last_lsn` and
@@ -88,7 +91,8 @@ struct Promote {
   Lsn last_lsn = 0;
   // The positions that are persisted, or may be.
   std::vector<LogPosition> positions;
-  MINITX_FIELDS(ballot, last_lsn, positions)
+  Exclusion stored_exclusion;
+  MINITX_FIELDS(ballot, last_lsn, positions, stored_exclusion)
 };
 
 // Asks the primary of `ballot` to replicate its whole log and resign. The next ballot is stored,

@@ -71,6 +71,8 @@ struct ReplicaStatus {
   // Only in the manager's view: the node has elected its primary without this replica after
   // ResumeNodes, and that primary does not serve yet.
   bool is_declared_destroyed = false;
+  // Only in the manager's view: the other replicas can restart the node without this one.
+  bool is_excluded = false;
   Lsn last_lsn = 0;
   // Synced on this replica's disk.
   Lsn synced_lsn = 0;
@@ -92,9 +94,9 @@ struct ReplicaStatus {
   ContentionReport contention;
   MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact, is_truncating,
                 is_blank, is_catching_up, is_disk_full, is_commit_stalled, declines_promotion,
-                is_stopping, is_handing_over, may_reconnect, is_declared_destroyed, last_lsn,
-                synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes, copy_total_bytes, problem,
-                connected_follower_count, lock_count, statistics, histograms, contention)
+                is_stopping, is_handing_over, may_reconnect, is_declared_destroyed, is_excluded,
+                last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes, copy_total_bytes,
+                problem, connected_follower_count, lock_count, statistics, histograms, contention)
 };
 
 // Returns whether the replica counts toward a quorum.

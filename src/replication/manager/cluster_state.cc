@@ -16,6 +16,7 @@ constexpr uint32_t kMinFormatVersion = 1;
 constexpr char kHeaderKey[] = "header";
 constexpr char kBallotsKey[] = "ballots";
 constexpr char kCopiesKey[] = "copies";
+constexpr char kExclusionsKey[] = "exclusions";
 constexpr char kReplacementsKey[] = "replacements";
 constexpr char kServersKey[] = "servers";
 constexpr char kAcknowledgedKey[] = "acknowledged";
@@ -92,10 +93,14 @@ Status decode_chunks(const ChunkedSequence& sequence, const StateValues& values,
   return {};
 }
 
+// The codec has no std::vector<bool>.
+template <typename T>
+using Column = std::vector<std::conditional_t<std::is_same_v<T, bool>, uint8_t, T>>;
+
 // Encodes one member of every BallotRecord, without the default values at the end.
 template <typename T>
 Bytes encode_column(const ClusterState& state, T BallotRecord::*member) {
-  std::vector<T> column;
+  Column<T> column;
   column.reserve(state.ballots.size());
   for (const BallotRecord& record : state.ballots) column.push_back(record.*member);
   while (!column.empty() && column.back() == T{}) column.pop_back();
@@ -106,7 +111,7 @@ template <typename T>
 Status decode_column(const StateValues& values, const std::string& key, T BallotRecord::*member,
                      ClusterState& state) {
   if (!values.contains(key)) return {};
-  std::vector<T> column;
+  Column<T> column;
   MINITX_RETURN_IF_ERROR(decode_value(values, key, column));
   for (size_t index = 0; index < std::min(column.size(), state.ballots.size()); ++index) {
     state.ballots[index].*member = std::move(column[index]);
@@ -177,6 +182,8 @@ std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState&
   // The columns follow the ballots, because finished_ballot must not precede persisted_lsn.
   append_column(kCopiesKey, &BallotRecord::copies);
   append_column(kContinuityKey, &BallotRecord::own_ballot);
+  append_column(kExclusionsKey, &BallotRecord::exclusion);
+  append_column(kUnrevertedKey, &BallotRecord::is_exclusion_unreverted);
   if (old_state.acknowledged_membership_version != new_state.acknowledged_membership_version) {
     values.emplace_back(kAcknowledgedKey, encode(new_state.acknowledged_membership_version));
   }
@@ -239,6 +246,9 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
   state.ballots.resize(header.node_count);
   MINITX_RETURN_IF_ERROR(decode_column(values, kCopiesKey, &BallotRecord::copies, state));
   MINITX_RETURN_IF_ERROR(decode_column(values, kContinuityKey, &BallotRecord::own_ballot, state));
+  MINITX_RETURN_IF_ERROR(decode_column(values, kExclusionsKey, &BallotRecord::exclusion, state));
+  MINITX_RETURN_IF_ERROR(
+      decode_column(values, kUnrevertedKey, &BallotRecord::is_exclusion_unreverted, state));
   std::vector<FailureEntry> entries;
   MINITX_RETURN_IF_ERROR(decode_chunks(kFailures, values, header.failure_epoch, entries));
   MINITX_RETURN_IF_ERROR(load_failure_log(entries, state.failure_log));

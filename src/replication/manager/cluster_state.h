@@ -4,6 +4,8 @@
 //   ballots       a BallotRecord per node
 //   copies        a CopyRecord per node
 //   continuity    the own_ballot of each node
+//   exclusions    an Exclusion per node
+//   unreverted    the is_exclusion_unreverted of each node
 //   nodes/<n>     the NodeConfig of 64 nodes
 //   replacements  Membership::replacements, once there are any
 //   servers       the managers and the planned nodes of the Membership
@@ -17,6 +19,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/exclusion.h"
 #include "control/log_position.h"
 #include "manager/state_store.h"
 #include "protocol/handshake.h"
@@ -39,11 +42,14 @@ struct BallotRecord {
   Ballot ballot = 0;
   // A lower bound of the node's persisted LSN, which exposes an old disk (S14).
   Lsn persisted_lsn = 0;
-  // The next two members have their own keys, which format versions 1 and 2 lack.
+  // The other members have their own keys, which format versions 1 and 2 lack.
   CopyRecord copies;
   // Equals `ballot` from a failure entry that the managers append, until they adopt a ballot from
   // another server or may have lost a stored change.
   Ballot own_ballot = 0;
+  Exclusion exclusion;
+  // The exclusion is active, and no manager's reverted disk can have brought it back.
+  bool is_exclusion_unreverted = false;
   bool operator==(const BallotRecord&) const = default;
   MINITX_FIELDS(ballot, persisted_lsn)
 };

@@ -96,6 +96,10 @@ bool has_restart_quorum(const RecoveryEvidence& evidence, const CopyStates& copi
     return present_count == replica_count && (is_majority(copy_count, replica_count) ||
                                               !is_rule_enabled(SafetyRule::kIntactMajority));
   }
+  if (evidence.excluded_index && copies[*evidence.excluded_index] != CopyState::kIntact &&
+      copy_count == replica_count - 1) {
+    return true;
+  }
   // An absent disk may be the only one with a record that an empty and a reverted one have lost.
   if (present_count < replica_count) {
     return is_rule_enabled(SafetyRule::kRestartQuorum)

@@ -9,6 +9,7 @@
 #include "control/quorum.h"
 #include "manager/diverged_logs.h"
 #include "manager/election.h"
+#include "manager/exclusion_rule.h"
 #include "protocol/backoff.h"
 
 namespace minitx {
@@ -62,6 +63,10 @@ const NodeConfig& NodeSupervisor::get_config() const {
 
 Ballot NodeSupervisor::get_stored_ballot() const {
   return keeper_.get_stored_state().ballots[node_id_].ballot;
+}
+
+const Exclusion& NodeSupervisor::get_stored_exclusion() const {
+  return keeper_.get_stored_state().ballots[node_id_].exclusion;
 }
 
 Ballot NodeSupervisor::get_issued_ballot() const {
@@ -128,6 +133,7 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
     confirm_ballot();
   }
   detect_reverted_memory(index);
+  store_exclusion(node_id_, report, ballot_confirmation_ != Confirmation::kMissing, keeper_);
   run_election_step();
 }
 
@@ -169,6 +175,7 @@ void NodeSupervisor::confirm_ballot() {
 
 void NodeSupervisor::announce_ballot() {
   announced_ballot_ = get_stored_ballot();
+  announced_exclusion_ = get_stored_exclusion();
   for (size_t index = 0; index < replicas_.size(); ++index) {
     if (replicas_[index].channel != nullptr) send_ballot(index);
   }
@@ -178,14 +185,17 @@ void NodeSupervisor::send_ballot(size_t index) {
   std::vector<const Report*> reports;
   reports.reserve(replicas_.size());
   for (const ReplicaView& replica : replicas_) reports.push_back(&replica.report);
-  replicas_[index].channel->send(CurrentBallot{announced_ballot_,
-                                               ballot_confirmation_ == Confirmation::kStored,
-                                               diverges_from_majority(*reports[index], reports),
-                                               detector_.get_persisted_positions(node_id_)});
+  replicas_[index].channel->send(
+      CurrentBallot{announced_ballot_, ballot_confirmation_ == Confirmation::kStored,
+                    diverges_from_majority(*reports[index], reports),
+                    detector_.get_persisted_positions(node_id_), get_stored_exclusion()});
 }
 
 void NodeSupervisor::handle_stored_ballot() {
-  if (announced_ballot_ == get_stored_ballot()) return;
+  if (announced_ballot_ == get_stored_ballot()) {
+    if (announced_exclusion_ != get_stored_exclusion()) announce_ballot();
+    return;
+  }
   if (auto* open = std::get_if<OpenBallot>(&election_); open != nullptr &&
                                                         open->ballot == get_stored_ballot() &&
                                                         open->is_hand_over && open->suspect_index) {
@@ -284,8 +294,8 @@ void NodeSupervisor::await_grace_period() {
 
 void NodeSupervisor::promote_replica(size_t index) {
   const auto open = std::get<OpenBallot>(std::exchange(election_, Promotion{index}));
-  replicas_[index].channel->send(
-      Promote{open.ballot, replicas_[index].report.status.last_lsn, list_required_positions()});
+  replicas_[index].channel->send(Promote{open.ballot, replicas_[index].report.status.last_lsn,
+                                         list_required_positions(), get_stored_exclusion()});
   witnesses_.stop_polling(node_id_);
   ++failure_counts_[index];
   if (open.suspect_index) ++failure_counts_[*open.suspect_index];

@@ -94,6 +94,7 @@ class NodeSupervisor {
 
   const NodeConfig& get_config() const;
   Ballot get_stored_ballot() const;
+  const Exclusion& get_stored_exclusion() const;
   // Returns the highest ballot, which may not be stored yet.
   Ballot get_issued_ballot() const;
   // Returns nullptr unless the election is open, and no higher ballot has superseded it.
@@ -140,6 +141,7 @@ class NodeSupervisor {
   std::vector<uint32_t> failure_counts_;  // See ReplicaEvidence.
 
   Ballot announced_ballot_ = 0;
+  Exclusion announced_exclusion_;
   bool is_confirming_state_ = false;
   // Whether no primary has had a higher ballot than the stored one.
   Confirmation ballot_confirmation_;

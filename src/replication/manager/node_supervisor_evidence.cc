@@ -3,6 +3,7 @@
 
 #include "base/safety_rules.h"
 #include "manager/election.h"
+#include "manager/exclusion_rule.h"
 #include "manager/node_supervisor.h"
 
 namespace minitx {
@@ -130,6 +131,7 @@ RecoveryEvidence NodeSupervisor::collect_evidence(
     evidence.entry_ballot = entry->ballot;
     evidence.entry_primary_address = entry->primary_address;
     evidence.has_issued_latest_ballots = record.own_ballot == record.ballot;
+    evidence.excluded_index = find_excluded_index(node_id_, keeper_);
     evidence.is_persisted_lsn_final = detector_.get_finished_ballot(node_id_) == entry->ballot;
     evidence.has_received_final_report = finished_ballot_ == entry->ballot;
   }
@@ -154,6 +156,7 @@ NodeStatus NodeSupervisor::get_status() const {
     ReplicaStatus& status = node.replicas.emplace_back(evidence.replicas[index].report->status);
     apply_copy_state(copies[index], evidence.entry_ballot, status);
     status.is_declared_destroyed = copies[index] == CopyState::kDestroyed && has_elected_primary;
+    status.is_excluded = evidence.excluded_index == index;
     status.may_reconnect = scheduler_.get_time() < replicas_[index].reconnect_deadline;
     status.is_handing_over = open != nullptr && open->is_hand_over &&
                              open->ballot > announced_ballot_ && open->suspect_index == index;

@@ -70,6 +70,8 @@ struct RecoveryEvidence {
   // The managers have appended that entry and issued each later ballot. They have adopted neither
   // from a replica, which could be a deposed primary, and have not lost their state since.
   bool has_issued_latest_ballots = false;
+  // Every persisted record is on the disks of both other replicas. See Exclusion.
+  std::optional<size_t> excluded_index;
 
   // The highest data record that a witness has seen as persisted, or the record that starts a
   // ballot above entry_ballot.

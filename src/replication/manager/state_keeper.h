@@ -51,6 +51,7 @@ class StateKeeper {
   void handle_initial_membership();
   // Returns the error of the last operation on etcd, unless that only lost a compare-and-swap.
   const Status& get_store_error() const { return store_error_; }
+  const Settings& get_settings() const { return config_.settings; }
 
   // The methods below require leadership.
   const ClusterState& get_stored_state() const { return stored_state_; }

@@ -21,6 +21,8 @@ inline constexpr size_t kMaxStateChangeBytes = size_t{1} << 20;
 
 // A store removes the value of this key whenever it may have lost a stored change.
 inline constexpr char kContinuityKey[] = "continuity";
+// A store on the managers' disks removes this one whenever one reverted disk could hide a change.
+inline constexpr char kUnrevertedKey[] = "unreverted";
 
 struct StoredState {
   // 0 until the first compare_and_swap. Each successful one, even without changes, increases it.

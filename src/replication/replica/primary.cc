@@ -17,14 +17,16 @@ constexpr int kCopyStallFactor = 10;
 
 }  // namespace
 
-Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& options,
-                 Scheduler& scheduler, Network& network, LocalCopy& copy, Observer& observer)
+Primary::Primary(const Hello& hello, std::string address, const Exclusion& stored_exclusion,
+                 const ReplicaOptions& options, Scheduler& scheduler, Network& network,
+                 LocalCopy& copy, Observer& observer)
     : options_(options),
       scheduler_(scheduler),
       copy_(copy),
       observer_(observer),
       ballot_(static_cast<Ballot>(hello.sender_id)),
       context_{options, scheduler, network, copy, *this, hello, std::move(address)},
+      exclusion_(ballot_, stored_exclusion, options.exclusion_delay, scheduler.get_time()),
       start_record_reader_(std::in_place, copy.get_log(), copy.get_log().get_last_lsn()),
       last_lsn_(make_lsn(ballot_, 0)),
       flush_timer_(scheduler),
@@ -44,7 +46,10 @@ Primary::Primary(const Hello& hello, std::string address, const ReplicaOptions& 
 void Primary::update_followers(const NodeConfig& node) {
   std::vector<std::unique_ptr<FollowerLink>> old_links = std::exchange(links_, {});
   for (const ReplicaConfig& replica : node.replicas) {
-    if (replica.address == context_.primary_address) continue;
+    if (replica.address == context_.primary_address) {
+      own_index_ = links_.size();
+      continue;
+    }
     const auto found = std::find_if(old_links.begin(), old_links.end(), [&](const auto& link) {
       return link && link->get_address() == replica.address;
     });
@@ -105,8 +110,12 @@ void Primary::handle_sealed_batch(ByteView batch) {
 
 template <typename Value>
 Value Primary::get_majority_value(Value own_value, Value FollowerProgress::*field) const {
-  absl::InlinedVector<Value, kMaxReplicaCount> values{own_value};
+  absl::InlinedVector<Value, kMaxReplicaCount> values;
   for (const auto& link : links_) values.push_back(link->get_progress().*field);
+  values.insert(values.begin() + own_index_, own_value);
+  if (const auto index = exclusion_.get_uncounted_index(); index && *index < values.size()) {
+    values[*index] = {};
+  }
   const auto median = values.begin() + (get_majority_count(values.size()) - 1);
   std::nth_element(values.begin(), median, values.end(), std::greater<>());
   return *median;
@@ -149,7 +158,26 @@ void Primary::remove_commit_groups(Lsn persisted_lsn) {
   if (lazy_flush_timer_.is_pending()) schedule_lazy_flush();
 }
 
+void Primary::update_exclusion() {
+  if (links_.size() + 1 != Exclusion::kReplicaCount) return;
+  ExclusionTracker::Positions positions;
+  positions[own_index_] = {true, copy_.get_log().get_synced_lsn()};
+  for (size_t index = 0; index < links_.size(); ++index) {
+    const FollowerProgress& progress = links_[index]->get_progress();
+    positions[index + (index >= own_index_)] = {progress.is_voter && links_[index]->is_responsive(),
+                                                progress.synced_lsn};
+  }
+  if (exclusion_.update_positions(positions, get_persisted_lsn(), scheduler_.get_time())) {
+    observer_.handle_report_change();
+  }
+}
+
+void Primary::handle_stored_exclusion(const Exclusion& stored) {
+  if (exclusion_.handle_stored_exclusion(stored)) update_positions();
+}
+
 void Primary::update_positions() {
+  if (exclusion_.get_uncounted_index()) update_exclusion();
   confirmed_read_round_ =
       std::max(confirmed_read_round_,
                get_majority_value(context_.read_round, &FollowerProgress::read_round));
@@ -271,6 +299,7 @@ bool Primary::can_follower_win_election() const {
 void Primary::send_heartbeats() {
   heartbeat_timer_.start_after(options_.heartbeat_interval, [this] { send_heartbeats(); });
   predict_sync_latency();
+  update_exclusion();
   copy_.get_log().set_retained_lsn(get_retained_lsn(), options_.min_retained_log_bytes);
   const bool is_read_stalled = std::ranges::any_of(links_, &FollowerLink::is_read_stalled);
   size_t healthy_count = 0;
@@ -296,7 +325,7 @@ void Primary::send_heartbeats() {
   context_.requests_hand_over = has_successor || observer_.is_failure_entry_unreachable();
   for (const auto& link : links_) link->send_heartbeat();
   if (std::exchange(requests_hand_over_, has_successor) != has_successor) {
-    observer_.handle_hand_over_request();
+    observer_.handle_report_change();
   }
   if (!copy_.has_lost_chunk()) return;
   has_successor ? observer_.handle_disk_failure() : resign_after_chunk_loss();

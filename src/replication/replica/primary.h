@@ -10,6 +10,7 @@
 
 #include "node/replicated_log.h"
 #include "replica/backlog_limit.h"
+#include "replica/exclusion_tracker.h"
 #include "replica/follower_link.h"
 
 namespace minitx {
@@ -25,8 +26,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
     virtual void handle_log_progress() = 0;
     // Returns whether the primary cannot serve, because no manager can send its failure entry.
     virtual bool is_failure_entry_unreachable() const = 0;
-    // requests_hand_over has changed.
-    virtual void handle_hand_over_request() = 0;
+    // requests_hand_over or get_exclusion has changed.
+    virtual void handle_report_change() = 0;
     // The checkpoint has lost a chunk, and a majority has the log.
     virtual void handle_disk_failure() = 0;
     // The hand-over is complete, a follower knows a higher ballot, or its log conflicts with this
@@ -37,12 +38,15 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
 
   // Appends the record that starts the ballot in `hello.sender_id`. The references must outlive the
   // primary. Call update_followers next.
-  Primary(const Hello& hello, std::string address, const ReplicaOptions& options,
-          Scheduler& scheduler, Network& network, LocalCopy& copy, Observer& observer);
+  Primary(const Hello& hello, std::string address, const Exclusion& stored_exclusion,
+          const ReplicaOptions& options, Scheduler& scheduler, Network& network, LocalCopy& copy,
+          Observer& observer);
 
   void update_followers(const NodeConfig& node);
   void handle_sealed_batch(ByteView batch);
   void handle_storage_progress() { update_positions(); }
+  void handle_stored_exclusion(const Exclusion& stored);
+  const Exclusion& get_exclusion() const { return exclusion_.get_report(); }
   // Ends the term once the followers have the whole log, or after hand_over_timeout. No record may
   // be appended afterwards.
   void start_hand_over();
@@ -111,6 +115,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   void raise_sync_latency(Duration latency);
   void remove_commit_groups(Lsn persisted_lsn);
   void update_positions();
+  void update_exclusion();
   void predict_sync_latency();
   void check_hand_over();
   bool can_follower_win_election() const;
@@ -123,7 +128,10 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Observer& observer_;
   const Ballot ballot_;
   FollowerLink::Context context_;
+  // In the order of the node's replicas, without the one at own_index_.
   std::vector<std::unique_ptr<FollowerLink>> links_;
+  size_t own_index_ = 0;
+  ExclusionTracker exclusion_;
   // Never read. It keeps the record that starts the ballot in memory until the followers have it.
   std::optional<LogReader> start_record_reader_;
 

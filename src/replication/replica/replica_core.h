@@ -88,7 +88,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool is_failure_entry_unreachable() const override {
     return !participant_ && primary_->is_established() && !manager_.is_registered();
   }
-  void handle_hand_over_request() override { manager_.schedule_report(); }
+  void handle_report_change() override { manager_.schedule_report(); }
   void handle_disk_failure() override { start_hand_over("its checkpoint is damaged"); }
   void handle_term_end(Ballot ballot) override;
 

@@ -87,6 +87,7 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
     }
   }
   has_current_ballot_ = has_current_ballot_ || current.is_confirmed;
+  if (primary_) primary_->handle_stored_exclusion(current.stored_exclusion);
   report_data_losses();
   return true;
 }
@@ -288,6 +289,7 @@ Report ReplicaCore::create_report() {
   report.requests_hand_over =
       primary_ ? primary_->requests_hand_over() : follower_.is_hand_over_requested();
   report.reaches_follower_majority = follower_prober_.has_majority();
+  if (primary_) report.exclusion = primary_->get_exclusion();
   report.answering_manager_count = manager_.count_answering_managers();
   return report;
 }

@@ -19,6 +19,8 @@ struct ReplicaOptions {
   // primary_timeout on a connection whose proxies monitor the primary.
   Duration follower_timeout = 2s;
   Duration reconnect_interval = 50ms;
+  // A primary of three replicas excludes one that has not voted for this long. See Exclusion.
+  Duration exclusion_delay = 8s;
   // A follower acknowledges a batch only after its sync, or after this delay if the sync is late,
   // unless a reply waits for the receipt and syncs are slower than a round trip.
   Duration acknowledgment_delay = 1ms;
