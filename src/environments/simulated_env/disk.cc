@@ -14,6 +14,10 @@ void check_alignment(uint64_t offset, const char* buffer, size_t length) {
                "unaligned direct I/O: offset={} address={:#x} length={}", offset, address, length);
 }
 
+DurationRange add_latency(DurationRange range, Duration latency) {
+  return {range.min + latency, range.max + latency};
+}
+
 }  // namespace
 
 // Completes disk operations as events of a process, unless it is destroyed first.
@@ -96,8 +100,8 @@ class SimulatedDisk::OpenFile final : public File {
 
   void sync(DiskCallback callback) override {
     disk_.observer_(name_, true);
-    poster_.post_completion(disk_.options_.sync_latency, std::move(callback),
-                            [this, point = content_->get_sync_point()] {
+    poster_.post_completion(add_latency(disk_.options_.sync_latency, add_cached_bytes(0)),
+                            std::move(callback), [this, point = content_->get_sync_point()] {
                               if (!disk_.is_sync_failing_) content_->sync(point);
                               return disk_.get_sync_status();
                             });
@@ -131,10 +135,19 @@ class SimulatedDisk::OpenFile final : public File {
     return !disk_.is_full_ || content_->is_allocated(write.offset, write.data.size());
   }
 
+  // Returns the time until the write cache is empty.
+  Duration add_cached_bytes(size_t byte_count) {
+    const WorldTime now = disk_.world_.get_time();
+    disk_.cache_empty_time_ = std::max(disk_.cache_empty_time_, now) +
+                              disk_.options_.cache_drain_time_per_kibibyte * (byte_count >> 10);
+    return disk_.cache_empty_time_ - now;
+  }
+
   void start_write(const Write& write, DurationRange latency, DiskCallback callback) {
-    const Duration size_latency =
-        disk_.options_.write_latency_per_kibibyte * (write.data.size() >> 10);
-    latency = {latency.min + size_latency, latency.max + size_latency};
+    latency =
+        add_latency(latency, disk_.options_.write_latency_per_kibibyte * (write.data.size() >> 10));
+    const Duration drain_time = add_cached_bytes(write.data.size());
+    if (write.is_synced) latency = add_latency(latency, drain_time);
     check_alignment(write.offset, write.data.data(), write.data.size());
     disk_.observer_(name_, write.is_synced);
     writes_in_flight_.emplace(++write_count_, write);

@@ -22,6 +22,8 @@ struct DiskOptions {
   DurationRange sync_latency{100us, 400us};
   // Added to the latency of a write, in proportion to its size.
   Duration write_latency_per_kibibyte{};
+  // Writes enter a cache, which stores them in order. A sync waits for all earlier writes.
+  Duration cache_drain_time_per_kibibyte{};
   // Of one operation, which later ones then overtake.
   double spike_probability = 0;
   DurationRange spike_latency{1ms, 15ms};
@@ -100,6 +102,7 @@ class SimulatedDisk {
   DiskOptions options_;
   Observer observer_ = [](const std::string&, bool) {};
   WorldTime stalled_until_{0};
+  WorldTime cache_empty_time_{0};
   bool is_stalled_ = false;
   std::vector<Task> stalled_operations_;
   bool is_sync_failing_ = false;

@@ -238,6 +238,8 @@ bool Follower::handle_batch(ByteView batch, const Append& append) {
     spdlog::warn("a batch from the primary is refused: {}", status.message());
     return false;
   }
+  // An inconsistent copy reports no LSN, so a graceful stop would see no progress.
+  if (!copy_.is_consistent()) session_.copied_bytes += batch.size();
   if (!flush_timer_.is_pending()) {
     flush_timer_.defer([this] {
       if (copy_.is_loaded()) copy_.flush_log();
@@ -283,6 +285,7 @@ void Follower::handle_storage_progress() {
     if (session_.phase == Phase::kStreaming) return disconnect();
   }
   if (session_.phase != Phase::kStreaming) return;
+  if (session_.copied_bytes != 0 && copy_.is_consistent()) session_.copied_bytes = 0;
   complete_catch_up();
   if (copy_.get_log().get_synced_lsn() > session_.acknowledged_synced_lsn) {
     schedule_acknowledgment(Duration::zero());

@@ -79,7 +79,8 @@ void CheckpointWriter::run_step() {
   const bool is_urgent = lag_level == kUrgentLagLevel;
   const size_t factor = is_urgent ? kUrgentFactor : 1;
   context_.checkpoint_round_size = uint64_t{1} << lag_level;
-  transfer_.set_round_size(context_.checkpoint_round_size);
+  transfer_.set_round_size(is_urgent ? kUrgentFactor * kStepExtentCount
+                                     : context_.checkpoint_round_size);
   const auto has_more_lines = [&] {
     return page_index_ != 0 || updates_.size() < chunk_indexes_.size();
   };
@@ -88,15 +89,15 @@ void CheckpointWriter::run_step() {
   while (has_more_lines() && step_extents_.size() < factor * kStepExtentCount &&
          step_buffer_.get_size() < factor * context_.options.step_bytes && copy_next_extent()) {
   }
+  context_.background_allowance.set_log_blocked(!step_extents_.empty() && is_blocking_updates() &&
+                                                log_.get_unsynced_bytes() == 0);
   if (step_extents_.empty()) {
     if (!has_more_lines()) return finish_copying();
     return timer_.start_after(kLoadPollInterval, [this] { run_step(); });
   }
   context_.statistics.checkpoint_written_bytes += step_buffer_.get_size();
-  queue_.push([this, is_urgent](DiskCallback callback) {
-    const ByteView data = step_buffer_.get_view();
-    if (is_urgent) return write_extents(*file_, step_extents_, data, std::move(callback));
-    transfer_.write_extents(*file_, step_extents_, data, std::move(callback));
+  queue_.push([this](DiskCallback callback) {
+    transfer_.write_extents(*file_, step_extents_, step_buffer_.get_view(), std::move(callback));
   });
   queue_.push_task([this] { timer_.defer([this] { run_step(); }); });
 }

@@ -212,7 +212,11 @@ void Log::start_write() {
     queue_.push(std::move(sync_barrier_->operation));
     sync_barrier_.reset();
   }
-  queue_.push_task([this] { finish_write(); });
+  queue_.push_task([this, start_time = context_.scheduler.get_time()] {
+    context_.background_allowance.record_log_sync(written_frame_.get_size(),
+                                                  context_.scheduler.get_time() - start_time);
+    finish_write();
+  });
 }
 
 void Log::switch_segment(Lsn previous_lsn) {

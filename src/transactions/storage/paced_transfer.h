@@ -1,5 +1,6 @@
 // Background I/O in rounds of a few small pieces. A log sync waits for whatever the device has in
-// its queue or its write cache, so the size of a round bounds what it adds to a commit.
+// its queue or its write cache, so the size of a round and the SyncWindow bound what it adds to a
+// commit.
 #pragma once
 
 #include <deque>
@@ -54,6 +55,8 @@ class PacedTransfer {
   PausePolicy get_pause_;
   std::deque<Piece> pieces_;
   PieceTransfer transfer_piece_;
+  File* written_file_ = nullptr;  // Null during reads.
+  SyncWindow window_;
   size_t running_count_ = 0;
   Status status_;
   DiskCallback callback_;

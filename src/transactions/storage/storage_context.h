@@ -6,6 +6,7 @@
 #include "env/disk.h"
 #include "storage/storage_handler.h"
 #include "storage/storage_options.h"
+#include "storage/sync_window.h"
 
 namespace minitx {
 
@@ -37,6 +38,7 @@ struct StorageContext {
   Task release_disk_space = [] {};
   // For PacedTransfer::set_round_size. It grows while the checkpoint is behind its schedule.
   uint64_t checkpoint_round_size = 1;
+  BackgroundAllowance background_allowance;
 };
 
 // Returns a kCorruption status that names the file and the offset.

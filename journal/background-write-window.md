@@ -1,0 +1,35 @@
+# How much a background writer may leave unsynced
+
+## Problem
+
+A second model tested the [backlog limit](early-backlog-limit.md) on real processes. Each replica had its own `fault_disk`, extended by a constant
+bandwidth. Eleven kinds of burst passed. Steady early updates at 5 to 75% of the bandwidth did not: a power loss undid results
+that were 229 to 241 ms old (KB18). The log's sync had waited for the replica's own prewritten segment. `PacedTransfer` pauses for seven times
+the duration of each write, and a write cache makes that duration nearly zero.
+
+| Disk of 1 to 20 MiB/s | Runs with an overdue result, before | After |
+|---|---|---|
+| Each write waits for its transfer | 0 of 5 | Not repeated |
+| A cache drains at that rate, and a sync waits for it | 4 of 5 | 0 of 5 |
+| A sync transfers its file's writes | 8 of 8 | 0 of 5 |
+
+## Options
+
+A writer now syncs after each *window* of bytes. The question was its size.
+
+| Option | Result |
+|---|---|
+| A constant | Rejected on paper: 64 KiB per sync limits a checkpoint to 1.6 MiB/s at a latency of 40 ms. |
+| Double it while a window takes little longer than the disk's fixed latency, which the smallest window measures | Failed 3 of 10 runs. A saturated log inflated that measurement, so the window grew to 250 ms. A window from before an idle period was also too large. |
+| **Scale the previous window to 40 ms; start at 32 KiB after an idle second** | Kept. |
+
+A disk with a latency above 40 ms would stay at 32 KiB, so three rules allow more. A window may have the size of the log's latest frame, if that
+was synced in time for an early result. After two slow log syncs no early result is unsynced, and a window may take four of them. And a
+checkpoint that blocks all updates has no limit once the log is synced.
+
+## Side effects
+
+Checkpoints take longer, so a copied one needs more log to become consistent. That exposed a gap: a follower reported no progress in that phase, and
+a graceful stop gave up after 10 s (`StopWaitsForACopyingVoter`). `copied_bytes` now counts those records.
+
+The import of a checkpoint has no window, since that replica syncs no new record meanwhile.

@@ -1,0 +1,85 @@
+// Bounds the unsynced bytes of one background writer. A disk's write cache accepts them faster than
+// it stores them, and the log's next sync waits for them all, as do the early results in it (S11).
+#pragma once
+
+#include <algorithm>
+
+#include "env/disk.h"
+#include "env/scheduler.h"
+
+namespace minitx {
+
+// What the log's latest syncs allow the background writers.
+class BackgroundAllowance {
+ public:
+  // A primary gives no early result while its syncs take longer.
+  static constexpr Duration kSlowSyncLatency = 60ms;
+
+  void record_log_sync(uint64_t frame_bytes, Duration latency) {
+    previous_latency_ = std::exchange(latency_, latency);
+    proven_bytes_ = latency <= kSlowSyncLatency ? frame_bytes : 0;
+  }
+  // A blocked log has no unsynced record, and its node accepts no update.
+  void set_log_blocked(bool is_blocked) { is_log_blocked_ = is_blocked; }
+
+  // Returns how long a window may take. After two slow syncs no early result is unsynced, and a
+  // short window would spend all its time on the disk's fixed latency.
+  Duration get_window_time() const {
+    if (is_log_blocked_) return kBlockedWindowTime;
+    const Duration latency = std::min(latency_, previous_latency_);
+    return latency > kSlowSyncLatency ? kSlowWindowFactor * latency : kEarlyWindowTime;
+  }
+  // Returns a size that the log has just synced in time for an early result.
+  uint64_t get_proven_bytes() const { return proven_bytes_; }
+
+ private:
+  static constexpr Duration kEarlyWindowTime = 40ms;
+  static constexpr Duration kBlockedWindowTime = 10s;
+  static constexpr int kSlowWindowFactor = 4;
+
+  Duration latency_{};
+  Duration previous_latency_{};
+  uint64_t proven_bytes_ = 0;
+  bool is_log_blocked_ = false;
+};
+
+// The writer syncs after each window. A window has the size of the previous one, scaled to the
+// allowed time and at most doubled. See journal/background-write-window.md.
+class SyncWindow {
+ public:
+  explicit SyncWindow(const BackgroundAllowance& allowance) : allowance_(allowance) {}
+
+  // Returns a multiple of kDiskBlockBytes; 0 if the writer must sync first.
+  uint64_t get_free_bytes(TimePoint now) const {
+    const double factor =
+        std::min(kMaxGrowthFactor, allowance_.get_window_time() / (1.0 * last_duration_));
+    const auto scaled_bytes = static_cast<uint64_t>(
+        now - last_end_time_ > kSampleLifetime ? 0 : factor * static_cast<double>(last_bytes_));
+    const uint64_t size = std::max({kMinBytes, scaled_bytes, allowance_.get_proven_bytes()});
+    return (size - std::min(size, written_bytes_)) / kDiskBlockBytes * kDiskBlockBytes;
+  }
+  void record_write(uint64_t byte_count, TimePoint start_time) {
+    if (written_bytes_ == 0) start_time_ = start_time;
+    written_bytes_ += byte_count;
+  }
+  // Ends the window. Its duration includes the writer's pauses, because the cache drains in them.
+  void record_sync(TimePoint end_time) {
+    last_bytes_ = std::exchange(written_bytes_, 0);
+    last_duration_ = std::max<Duration>(end_time - start_time_, 1ns);
+    last_end_time_ = end_time;
+  }
+
+ private:
+  static constexpr uint64_t kMinBytes = uint64_t{32} << 10;
+  static constexpr double kMaxGrowthFactor = 2;
+  static constexpr Duration kSampleLifetime = 1s;
+
+  const BackgroundAllowance& allowance_;
+  uint64_t written_bytes_ = 0;
+  TimePoint start_time_;
+  uint64_t last_bytes_ = 0;
+  Duration last_duration_ = 1ns;
+  TimePoint last_end_time_;
+};
+
+}  // namespace minitx
