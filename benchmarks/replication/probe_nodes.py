@@ -1,4 +1,4 @@
-"""Sends durable updates to every node on a fixed schedule until standard input ends.
+"""Sends durable updates to random offsets of every node on a schedule, until standard input ends.
 
 Usage: probe_nodes.py CLUSTER_FILE
 Prints "ready", and at the end a JSON list with the samples of each node. A sample is the scheduled
@@ -6,6 +6,7 @@ start and the completion, in seconds of the monotonic clock.
 """
 
 import json
+import random
 import sys
 import threading
 import time
@@ -22,11 +23,11 @@ def probe_node(
     client: minitx.Client, node_id: int, scheduled_time: float, is_stopped: threading.Event
 ) -> list[tuple[float, float]]:
     session = client.create_session()
-    transaction = minitx.Minitransaction()
-    # Adding zero is logged like any update, and leaves the file system's bytes as they are.
-    transaction.add(node_id, client.get_node_size(node_id) - 8, 0)
+    node_size = client.get_node_size(node_id)
     samples = []
     while not is_stopped.wait(max(0.0, scheduled_time - time.monotonic())):
+        # Adding zero is logged like any update, and leaves the file system's bytes as they are.
+        transaction = minitx.Minitransaction().add(node_id, random.randrange(0, node_size, 8), 0)
         session.execute(transaction, timeout=30.0)
         samples.append((scheduled_time, time.monotonic()))
         scheduled_time += INTERVAL_SECONDS

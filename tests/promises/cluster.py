@@ -31,6 +31,7 @@ DEFAULT_SETTINGS: dict[str, object] = {"checkpoint_log_bytes": "256KiB"}
 class ClusterOptions:
     replica_count: int
     node_size: str = "8MiB"
+    node_count: int = CLUSTER_SIZE
     use_etcd: bool = False
     # Without etcd. One manager has a host of its own; three share those of the replicas.
     manager_count: int = 1
@@ -285,7 +286,7 @@ class Cluster:
             "--dir": self.directory,
             "--hosts": ",".join(host.address for host in self.hosts[:REPLICA_HOST_COUNT]),
             "--manager-hosts": ",".join(host.address for host in self._manager_hosts),
-            "--nodes": CLUSTER_SIZE,
+            "--nodes": self.options.node_count,
             "--replicas": self.options.replica_count,
             "--node-size": self.options.node_size,
             "--data-root": self.get_data_root(),
