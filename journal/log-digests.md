@@ -34,6 +34,15 @@ stores the pins in its checkpoint. A position under its own id that it has not p
 - **A forked copy is replaced by a staged import.** The digests show the fork again after a restart, so the erasure, which was an exception to I6, is gone.
 - **A client's position has its own 32-bit tag.** Other nodes verify the persistence proof without knowing the digest, so that proof could not cover it.
 
+## Wrong guesses
+
+An independent model-run test reverted the memory and the files of real processes, and found two gaps in the first version.
+
+| Guess | Finding | Fix |
+|---|---|---|
+| A revert ends the primary's connections, so a check in `Hello` suffices. | That holds only if the kernel is reverted too. A connected client read old bytes after its own durable updates. | Messages have sequence numbers, and a repeated one ends the connection. |
+| A replica knows whether its branch has persisted records. | A restart forgets the last 5 s of that. `status` then advised returning the other disk, which would have hidden the loss. | Synced records count, unless the copy is their author's and has followers. |
+
 ## Cost
 
 No message and no sync. Each replica hashes each record once more. A batch carries 5 more bytes, and the first reply after an advance of the persisted LSN up to 10, for one more SipHash.
@@ -41,4 +50,4 @@ No message and no sync. Each replica hashes each record once more. A batch carri
 ## What remains
 
 A client or another node that reconnects only after the reverted replicas have dropped the digest at its LSN is not checked: after 262,144 further records, or
-a checkpoint and a restart. Some such bound must exist; see [guarantees.md](../docs/guarantees.md#limits).
+a checkpoint and a restart. The hottest node appends that many in a few seconds. The value is a choice, but some such bound must exist; see [guarantees.md](../docs/guarantees.md#limits).

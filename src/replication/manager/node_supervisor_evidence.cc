@@ -37,7 +37,7 @@ void NodeSupervisor::record_lsns(size_t index, const ReplicaStatus& old_status) 
   }
   detector_.raise_persisted_lsn(node_id_, lsn);
   detector_.raise_watermark(node_id_, index, report.watermark_lsn);
-  detector_.record_reported_position(node_id_, report);
+  detector_.record_reported_position(node_id_, index, report);
   if (!old_status.is_serving || report.status.is_serving) return;
   // The witnesses may have seen later records since their last answer.
   witnesses_.stop_polling(node_id_);

@@ -57,10 +57,26 @@ void OldDiskDetector::raise_watermark(NodeId node_id, size_t replica_index, Lsn 
   schedule_store();
 }
 
-void OldDiskDetector::record_reported_position(NodeId node_id, const Report& report) {
+void OldDiskDetector::record_reported_position(NodeId node_id, size_t replica_index,
+                                               const Report& report) {
   std::vector<PersistedPosition>& positions = nodes_[node_id].persisted_positions;
   const std::vector<PersistedPosition> old_positions = positions;
-  merge_reported_position(report, keeper_.get_stored_state().membership.nodes[node_id], positions);
+  const NodeConfig& node = keeper_.get_stored_state().membership.nodes[node_id];
+  merge_reported_position(report, node, positions);
+  // A restarted replica has forgotten which of its last records were persisted.
+  const auto may_be_persisted = [&](Lsn lsn) {
+    return get_lsn_index(lsn) != 0 && lsn <= report.status.synced_lsn &&
+           (node.replicas.size() == 1 ||
+            !is_author(get_failure_log(), node_id, node.replicas[replica_index].address, lsn));
+  };
+  if (may_be_persisted(report.conflict_lsn))
+    record_reverted_ballot(node_id, get_lsn_ballot(report.conflict_lsn));
+  // An old copy may hold a shorter branch of a fork, which the current disks must not hide.
+  if (const LogPosition& last = report.last_position;
+      report.status.is_fenced && !is_voter(report.status) && last.digest != 0 &&
+      last.lsn < get_persisted_lsn(node_id) && may_be_persisted(last.lsn)) {
+    add_persisted_position({last}, positions);
+  }
   if (positions != old_positions) schedule_store();
 }
 

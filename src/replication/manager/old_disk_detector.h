@@ -33,7 +33,7 @@ class OldDiskDetector {
   // persisted_lsn_store_interval.
   void raise_persisted_lsn(NodeId node_id, Lsn lsn);
   void raise_watermark(NodeId node_id, size_t replica_index, Lsn lsn);
-  void record_reported_position(NodeId node_id, const Report& report);
+  void record_reported_position(NodeId node_id, size_t replica_index, const Report& report);
   void add_position(NodeId node_id, const PersistedPosition& position);
   // The primary of `ballot` has stopped serving, and its last persisted LSN has been raised.
   void record_finished_ballot(NodeId node_id, Ballot ballot);

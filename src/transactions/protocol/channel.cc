@@ -79,7 +79,7 @@ char* Channel::append_header(MessageType type, size_t body_bytes, size_t unpacke
   const Envelope envelope{encode_microseconds(now.time_since_epoch()),
                           encode_microseconds(get_clock_offset(now)),
                           reported_membership_ != nullptr ? reported_membership_->version : 0,
-                          static_cast<uint32_t>(unpacked_bytes)};
+                          static_cast<uint32_t>(unpacked_bytes), ++sent_sequence_};
   const size_t header_bytes = get_encoded_size(type, envelope);
   char* output = connection_->append_message(header_bytes + body_bytes);
   encode_to(output, type, envelope);
@@ -125,6 +125,9 @@ void Channel::send_newer_membership() {
 }
 
 bool Channel::apply_envelope(const Envelope& envelope, DependencyVector* vector) {
+  if (envelope.sequence != 0) {
+    is_peer_reverted_ |= envelope.sequence <= std::exchange(received_sequence_, envelope.sequence);
+  }
   peer_membership_version_ =
       std::max(peer_membership_version_.value_or(0), envelope.membership_version);
 

@@ -22,7 +22,9 @@ struct Envelope {
   uint64_t membership_version = 0;
   // If not 0, the message struct has this size, and its runs of zeros are packed.
   uint32_t unpacked_bytes = 0;
-  MINITX_COMPACT_FIELDS(send_time_us, clock_offset_us, membership_version, unpacked_bytes)
+  // Counts the messages of this direction, from 1.
+  uint64_t sequence = 0;
+  MINITX_COMPACT_FIELDS(send_time_us, clock_offset_us, membership_version, unpacked_bytes, sequence)
 };
 
 // Precedes each message by the failure entries that the peer lacks (S9), and translates origin
@@ -75,6 +77,9 @@ class Channel {
     return apply_envelope(envelope, vector);
   }
 
+  // Returns whether the peer has used an Envelope::sequence again, after a revert of its memory.
+  bool is_peer_reverted() const { return is_peer_reverted_; }
+
   // Returns `input`, or its unpacked form in `buffer` if it is a well-formed packed message.
   static ByteView unpack_message(ByteView input, Bytes& buffer);
   // Returns the encoding of the message struct; empty if the envelope is malformed.
@@ -97,6 +102,9 @@ class Channel {
   const DurabilityTable& durability_;
   Scheduler& scheduler_;
   FailureEpoch peer_epoch_ = 0;
+  bool is_peer_reverted_ = false;
+  uint64_t sent_sequence_ = 0;
+  uint64_t received_sequence_ = 0;
   const Membership* reported_membership_ = nullptr;
   const Membership* shared_membership_ = nullptr;
   // The highest version that the peer has reported or has been sent. Unset until its first message.

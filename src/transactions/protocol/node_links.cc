@@ -223,6 +223,9 @@ Status NodeLink::receive_message(ByteView input, Message& message, Handler handl
     return make_error(StatusCode::kInvalidArgument, "malformed message: type={} message_bytes={}",
                       Message::kType, input.size());
   }
+  // The next Hello makes the primary check its log.
+  if (channel_->is_peer_reverted())
+    return {StatusCode::kUnavailable, "the primary has forgotten messages that it has sent"};
   if constexpr (requires { message.persisted_lsn; }) {
     if constexpr (requires { message.persistence_proof; }) {
       if (message.position_proof != 0)

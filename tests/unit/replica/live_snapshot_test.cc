@@ -160,6 +160,43 @@ TEST_P(RecycledForkTest, ManagerStopsANodeWhoseCheckpointsHavePassedTheFork) {
 INSTANTIATE_TEST_SUITE_P(, RecycledForkTest,
                          testing::Combine(testing::Values(1, 3), testing::Bool()));
 
+// The parameter is the number of updates after the revert.
+class RestartedForkTest : public LiveSnapshotTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RestartedForkTest, DiskOfTheOtherBranchDoesNotServe) {
+  run_ahead(1);
+  get_manager().kill();
+  reuse_lsns(GetParam());
+  replace_client();
+  restart_replica(0);
+  restart_on_later_disks({0});
+  wait_until_operator_is_needed();
+  restart_on_later_disks({1});
+  expect_data_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(, RestartedForkTest, testing::Values(2, 4 * kForgottenUpdateCount));
+
+// A reverted primary would send another message under that sequence number.
+TEST_F(LiveSnapshotTest, ClientPresentsItsPositionAfterARepeatedSequenceNumber) {
+  start_cluster(1);
+  increment_counter();
+  bool is_repeated = false;
+  Lsn seen_lsn = 0;
+  world_.get_network().set_message_editor([&](const MessageEvent& event) {
+    if (const auto hello = decode_message<Hello>(event.data))
+      seen_lsn = std::max(seen_lsn, hello->seen_lsn);
+    const bool repeats =
+        get_message_type(event.data) == Reply::kType && !std::exchange(is_repeated, true);
+    return std::vector(repeats ? 2 : 1, Bytes(event.data));
+  });
+  const Lsn old_lsn = get_replica(0).get_status().last_lsn;
+  increment_counter();
+  EXPECT_EQ(read_counter(), 2);
+  world_.get_network().set_message_editor({});
+  EXPECT_GT(seen_lsn, old_lsn);
+}
+
 TEST_F(LiveSnapshotTest, SalvageReportsAForkThatNoManagerHasSeen) {
   run_ahead(1);
   get_manager().kill();
