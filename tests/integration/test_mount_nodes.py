@@ -57,7 +57,7 @@ def test_a_lock_refreshes_the_size_after_a_correction_has_timed_out(file_paths):
     with open_descriptor(left, os.O_WRONLY) as descriptor:
         os.truncate(right, 0)
         # The call requests the attributes while it has the inode lock, which the helper needs.
-        assert get_error_number(os.setxattr, descriptor, "user.name", b"") == errno.EOPNOTSUPP
+        os.setxattr(descriptor, "user.name", b"")
         right.write_bytes(b"old")
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         write_without_retry(descriptor, b"d", 1)

@@ -9,6 +9,7 @@
 #include "fs/locks.h"
 #include "fs/lookup.h"
 #include "fs/names.h"
+#include "fs/xattrs.h"
 
 namespace minitx::fs {
 namespace {
@@ -115,6 +116,17 @@ Task<Attributes> MountInterface::allocate_bytes(InodeId inode, uint64_t offset, 
       *volume_, [=, options = std::move(options)](Transaction& transaction, Attributes* result) {
         return allocate_range(transaction, {inode, &options, result}, offset, length, {});
       });
+}
+
+Task<Bytes> MountInterface::get_xattr(InodeId inode, std::string name,
+                                      UpdateOptions options) const {
+  return run_xattr_read(*volume_, inode, std::move(name), std::move(options));
+}
+
+Task<> MountInterface::update_xattr(InodeId inode, std::string name, std::optional<Bytes> value,
+                                    XattrMode mode, UpdateOptions options) const {
+  return run_xattr_update(*volume_, inode, std::move(name), std::move(value), mode,
+                          std::move(options));
 }
 
 Task<Attributes> MountInterface::link(InodeId inode, InodeId directory, std::string name) const {

@@ -54,6 +54,11 @@ class MountInterface {
   Task<Attributes> allocate_bytes(InodeId inode, uint64_t offset, uint64_t length,
                                   UpdateOptions options = {}) const;
 
+  Task<Bytes> get_xattr(InodeId inode, std::string name, UpdateOptions options) const;
+  // Removes the attribute if `value` is not set.
+  Task<> update_xattr(InodeId inode, std::string name, std::optional<Bytes> value, XattrMode mode,
+                      UpdateOptions options) const;
+
   // No update of names returns the attributes of a directory that it changes, because that read
   // would make all updates of the directory conflict.
   Task<Attributes> link(InodeId inode, InodeId directory, std::string name) const;

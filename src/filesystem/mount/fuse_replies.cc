@@ -53,6 +53,9 @@ struct ReplySender {
     return fuse_reply_readlink(request, reply.target.c_str());
   }
   int operator()(const WriteReply& reply) const { return fuse_reply_write(request, reply.length); }
+  int operator()(const XattrLengthReply& reply) const {
+    return fuse_reply_xattr(request, reply.length);
+  }
   int operator()(const LockReply& reply) const {
     struct flock values = {};
     values.l_type = F_UNLCK;

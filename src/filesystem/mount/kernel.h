@@ -70,6 +70,9 @@ struct LinkTargetReply {
 struct WriteReply {
   size_t length = 0;
 };
+struct XattrLengthReply {
+  size_t length = 0;
+};
 struct LockReply {
   std::optional<fs::FileLock> conflict;
 };
@@ -79,7 +82,8 @@ struct DirectoryReply {
   size_t max_bytes = 0;
 };
 using Reply = std::variant<StatusReply, AttributesReply, EntryReply, OpenReply, CreateReply, Bytes,
-                           LinkTargetReply, WriteReply, LockReply, DirectoryReply, fs::Usage>;
+                           LinkTargetReply, WriteReply, XattrLengthReply, LockReply, DirectoryReply,
+                           fs::Usage>;
 
 struct NodeLocation {
   FuseNodeId id = 0;

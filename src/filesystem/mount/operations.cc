@@ -1,6 +1,7 @@
 #include "mount/operations.h"
 
 #include <sys/file.h>
+#include <sys/xattr.h>
 
 #include "mount/attributes.h"
 #include "mount/fuse_replies.h"
@@ -141,6 +142,26 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   };
 }
 
+void add_xattr_operations(fuse_lowlevel_ops& operations) {
+  static constexpr auto kXattrs = &Server::xattrs;
+  operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name,
+                           size_t max_bytes) {
+    dispatch(request, kXattrs, &XattrService::get_xattr, node, name, max_bytes);
+  };
+  operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t max_bytes) {
+    dispatch(request, kXattrs, &XattrService::list_xattrs, node, max_bytes);
+  };
+  operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
+                           size_t length, int flags) {
+    dispatch(request, kXattrs, &XattrService::update_xattr, node, name, Bytes(value, length),
+             flags);
+  };
+  operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
+    dispatch(request, kXattrs, &XattrService::update_xattr, node, name, std::nullopt,
+             XATTR_REPLACE);
+  };
+}
+
 void add_directory_operations(fuse_lowlevel_ops& operations) {
   static constexpr auto kDirectories = &Server::directories;
   operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
@@ -215,6 +236,7 @@ fuse_lowlevel_ops make_operations() {
   fuse_lowlevel_ops operations = {.init = configure_connection};
   add_name_operations(operations);
   add_attribute_operations(operations);
+  add_xattr_operations(operations);
   add_directory_operations(operations);
   add_file_operations(operations);
   add_lock_operations(operations);

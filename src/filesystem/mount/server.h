@@ -10,6 +10,7 @@
 #include "mount/lock_service.h"
 #include "mount/lookup_service.h"
 #include "mount/name_service.h"
+#include "mount/xattr_service.h"
 
 namespace minitx::mount {
 
@@ -44,6 +45,7 @@ struct Server {
 
   HelperService helpers = HelperService(context);
   AttributeService attributes = {context, cache, references, moves};
+  XattrService xattrs = XattrService(context);
   DirectoryService directories = DirectoryService(context);
   LockService locks = {context, cache};
   FileService files = {context, cache, references, open_retries, locks};
