@@ -1,4 +1,4 @@
-# OPEN4: a killed process's rename can still undo later calls by path (partly open)
+# OPEN4: a killed process's rename can still undo later calls by path
 
 **Found by** an independent model-run check of the fix of [KILL2](KILL2.md).
 
@@ -10,4 +10,4 @@
 
 **Test.** `test_an_abandoned_rename_undoes_no_later_truncation_by_path`, an expected failure.
 
-**Outcome.** On its own mount, every call on the file or the name waits for the outcome. An attempt in flight can still commit after another mount's update. See [mount-without-dirty-pages.md](../mount-without-dirty-pages.md).
+**Outcome.** On its own mount, every call on the file or the name waits for the outcome. After another client's update of one of its inodes, an attempt in flight fails a compare. See [mount-late-updates.md](../mount-late-updates.md).

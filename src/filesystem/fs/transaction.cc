@@ -268,6 +268,15 @@ Task<> Transaction::append_fence_compare() {
   co_return kDone;
 }
 
+Task<> Transaction::append_deferred_compares() {
+  for (const DeferredCompare& compare : history_.deferred_compares) {
+    const ByteView object = co_await load(compare.field.object, compare.object_length);
+    expect_guess(compare.field.object, compare.field,
+                 object.substr(compare.field.offset, compare.length));
+  }
+  co_return kDone;
+}
+
 void Transaction::record_unknown_outcome() {
   const auto is_update = [](const auto& item) {
     return item.kind != ItemKind::kCompare && item.kind != ItemKind::kRead;
@@ -280,12 +289,8 @@ void Transaction::record_unknown_outcome() {
 }
 
 Task<TransactionResult> Transaction::commit() {
-  for (const DeferredCompare& compare : deferred_compares_) {
-    const ByteView object = co_await load(compare.field.object, compare.object_length);
-    expect_guess(compare.field.object, compare.field,
-                 object.substr(compare.field.offset, compare.length));
-  }
-  deferred_compares_.clear();
+  history_.deferred_compares = std::exchange(deferred_compares_, {});
+  if (!history_.deferred_compares.empty()) co_await append_deferred_compares();
   append_bitmap_items();
   if (is_fence_missing()) co_await append_fence_compare();
   Cancellation* cancellation = nullptr;
@@ -318,6 +323,8 @@ Task<> Transaction::confirm_error(Error error) {
   }
   if (!is_derived || confirmed_guard_count_ == guards_.size()) co_return error;
   keep_only_compares();
+  // Without these, the attempt after a failed confirmation would always have stale bytes for them.
+  if (!history_.deferred_compares.empty()) co_await append_deferred_compares();
   if (is_fence_missing()) co_await append_fence_compare();
   const TransactionResult result = co_await volume_.channel.execute(items_, deadline_, ack_);
   if (result.committed) co_return error;

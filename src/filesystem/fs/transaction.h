@@ -31,13 +31,21 @@ struct Field {
 
 ByteView get_zero_block();
 
+// See Transaction::expect_at_commit.
+struct DeferredCompare {
+  Field field;
+  size_t length = 0;
+  size_t object_length = 0;
+};
+
 // What the earlier attempts of an operation went through.
 struct AttemptHistory {
   uint32_t attempt_count = 0;
   uint32_t lost_claim_count = 0;  // The attempts that claimed a unit in use.
   uint32_t failed_allocation_count = 0;
   uint32_t contended_search_count = 0;
-  bool lacks_gap_blocks = false;  // See GapMap::store_changes.
+  std::vector<DeferredCompare> deferred_compares;  // Of the last commit.
+  bool lacks_gap_blocks = false;                   // See GapMap::store_changes.
 };
 
 class Transaction {
@@ -145,11 +153,6 @@ class Transaction {
     uint32_t data_position;
     uint32_t data_length;
   };
-  struct DeferredCompare {
-    Field field;
-    size_t length;
-    size_t object_length;
-  };
   struct TableBits {
     Table table;
     BitmapBits bits;
@@ -164,6 +167,7 @@ class Transaction {
     return needs_fence_ && (is_lock_change_ || volume_.state.has_granted_lock());
   }
   Task<> append_fence_compare();
+  Task<> append_deferred_compares();
   void record_unknown_outcome();
   void apply_to_cache(const CacheUpdate& update);
   uint64_t get_allocated_pointer(const TransactionResult& result, size_t index) const {
