@@ -79,7 +79,8 @@ struct ReplicaStatus {
   // Synced on a majority, as far as this replica knows.
   Lsn persisted_lsn = 0;
   Lsn checkpoint_lsn = 0;
-  // Progress of a copy of the primary's image. Both are 0 while there is none.
+  // Progress of a copy of the primary's image. Both are 0 while there is none. Then `copied_bytes`
+  // alone counts the records that make the copy consistent.
   uint64_t copied_bytes = 0;
   uint64_t copy_total_bytes = 0;
   // Why the replica is not healthy; otherwise empty.

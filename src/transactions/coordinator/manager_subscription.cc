@@ -4,16 +4,11 @@
 
 #include "base/errors.h"
 #include "config/address.h"
-#include "protocol/backoff.h"
 #include "protocol/node_links.h"
 
 namespace minitx {
 namespace {
 
-constexpr Duration kInitialBackoff = 20ms;
-constexpr Duration kMaxBackoff = 1s;
-constexpr Duration kInitialAnswerTimeout = 1s;
-constexpr Duration kMaxAnswerTimeout = 8s;
 // Bounds the manager's load while an overloaded cluster makes every client suspect its primaries.
 constexpr Duration kMinAnnouncementInterval = 1s;
 // Bounds the replicas' load while no manager answers.
@@ -38,9 +33,8 @@ ManagerSubscription::ManagerSubscription(const ClusterConfig& config, const Memb
       membership_(membership),
       failure_log_(failure_log),
       scheduler_(scheduler),
-      network_(network),
       observer_(observer),
-      timer_(scheduler),
+      channel_(kSubscriptionPolicy, scheduler, network, *this),
       watcher_(config.cluster_id, WatcherKind::kClient, scheduler, network,
                [this](size_t index) { follow_leader(index); }),
       inquiry_(config.cluster_id, membership, failure_log, scheduler, network, *this),
@@ -49,47 +43,44 @@ ManagerSubscription::ManagerSubscription(const ClusterConfig& config, const Memb
 }
 
 void ManagerSubscription::follow_leader(size_t index) {
-  is_leader_announced_ = index == manager_index_ && connection_;
-  if (is_leader_announced_) return;
+  if (index == manager_index_ && channel_.is_open()) return channel_.expect_stale_refusal();
   manager_index_ = index;
   open_connection();
 }
 
 void ManagerSubscription::handle_manager_answer() {
-  is_leader_announced_ = false;
-  timer_.cancel();
+  channel_.record_answer();
+  channel_.reset_failures();
   inquiry_.cancel_inquiry();
   witness_link_.stop();
   schedule_heartbeat();
   min_inquiry_time_ = TimePoint::min();
   reload_timer_.cancel();
-  failure_count_ = timeout_count_ = 0;
   observer_.handle_server_answer(true);
 }
 
 void ManagerSubscription::schedule_heartbeat() {
   heartbeat_timer_.start_after(kWitnessHeartbeatInterval, [this] {
-    send_message(*connection_, WitnessHeartbeat{});
+    channel_.get_channel().send(WitnessHeartbeat{});
     heartbeat_timer_.start_after(kWitnessHeartbeatInterval, [this] { probe_manager(); });
   });
 }
 
 void ManagerSubscription::open_connection() {
   heartbeat_timer_.cancel();
-  is_leader_announced_ = false;
-  connection_ = network_.connect(addresses_[manager_index_], *this);
-  send_message(*connection_, Hello{.cluster_id = cluster_id_,
-                                   .purpose = ConnectionPurpose::kSubscriber,
-                                   .sender_id = compute_membership_digest(membership_),
-                                   .failure_log = failure_log_.create_summary()});
-  start_answer_timer();
+  channel_.connect(addresses_[manager_index_])
+      .send(Hello{.cluster_id = cluster_id_,
+                  .purpose = ConnectionPurpose::kSubscriber,
+                  .sender_id = compute_membership_digest(membership_),
+                  .failure_log = failure_log_.create_summary()});
+  channel_.await_answer();
 }
 
 void ManagerSubscription::probe_manager() {
   if (!is_subscription_intact()) return announce_wait();
-  if (timer_.is_pending()) return;
-  send_message(*connection_, SubscriptionProbe{});
-  start_answer_timer();
+  if (channel_.get_state() != ChannelState::kAnswered) return;
+  channel_.get_channel().send(SubscriptionProbe{});
+  channel_.await_answer();
 }
 
 void ManagerSubscription::refresh_membership() {
@@ -102,61 +93,43 @@ void ManagerSubscription::announce_wait() {
   if (scheduler_.get_time() < min_announcement_time_) return;
   min_announcement_time_ = scheduler_.get_time() + kMinAnnouncementInterval;
   if (!is_subscription_intact()) return inquiry_.start_inquiry();
-  if (!timer_.is_pending()) send_message(*connection_, SubscriptionProbe{});
+  if (channel_.get_state() == ChannelState::kAnswered)
+    channel_.get_channel().send(SubscriptionProbe{});
 }
 
-void ManagerSubscription::start_answer_timer() {
-  const Duration timeout =
-      double_duration(kInitialAnswerTimeout, timeout_count_ / addresses_.size(), kMaxAnswerTimeout);
-  timer_.start_after(timeout, [this, timeout] {
-    ++timeout_count_;
-    handle_close(make_error(StatusCode::kUnavailable, "no answer: timeout_ms={}", timeout / 1ms));
-  });
-}
-
-void ManagerSubscription::handle_message(ByteView message) {
-  if (const auto entries = decode_message<FailureEntries>(message)) {
-    if (const Status status = observer_.merge_failure_entries(*entries); !status.ok()) {
-      handle_close(status);
-    }
-  } else if (auto membership = decode_message<Membership>(message)) {
-    if (const Status status = merge_membership(*std::move(membership)); !status.ok()) {
-      return handle_close(status);
-    }
-    handle_manager_answer();
-  } else if (decode_message<SubscriptionProbe>(message) ||
-             decode_message<MembershipUnchanged>(message)) {
-    handle_manager_answer();
-  } else if (decode_message<WitnessHeartbeat>(message)) {
-    schedule_heartbeat();
-  } else if (const auto request = decode_message<ProofRequest>(message)) {
-    send_message(*connection_, observer_.answer_proof_request(*request));
-  } else if (auto list = decode_message<ManagerAddresses>(message)) {
-    const std::string current_address = addresses_[manager_index_];
-    if (std::ranges::count(list->addresses, current_address) == 0) return;
+Status ManagerSubscription::handle_message(ByteView message) {
+  if (auto list = decode_message<ManagerAddresses>(message)) {
+    if (std::ranges::count(list->addresses, channel_.get_address()) == 0) return {};
     set_addresses(std::move(list->addresses));
-    manager_index_ = std::ranges::find(addresses_, current_address) - addresses_.begin();
-  } else if (const auto refusal = decode_message<Refusal>(message)) {
-    handle_close({refusal->code, refusal->message});
-  } else {
-    handle_close(make_error(StatusCode::kInvalidArgument, "unexpected message: type={}",
-                            get_message_type(message)));
+    manager_index_ = std::ranges::find(addresses_, channel_.get_address()) - addresses_.begin();
+    return {};
   }
+  if (decode_message<WitnessHeartbeat>(message)) {
+    schedule_heartbeat();
+    return {};
+  }
+  if (const auto request = decode_message<ProofRequest>(message)) {
+    channel_.get_channel().send(observer_.answer_proof_request(*request));
+    return {};
+  }
+  if (!decode_message<SubscriptionProbe>(message) &&
+      !decode_message<MembershipUnchanged>(message)) {
+    MINITX_RETURN_IF_ERROR(merge_message(message));
+    if (get_message_type(message) != Membership::kType) return {};
+  }
+  handle_manager_answer();
+  return {};
 }
 
-void ManagerSubscription::handle_close(const Status& reason) {
-  if (is_leader_announced_) return open_connection();
-  const Status error = make_error(reason.code(), "manager address={}: {}",
-                                  addresses_[manager_index_], reason.message());
-  connection_.reset();
+void ManagerSubscription::handle_failure(const Status& reason, ChannelState /*last_state*/) {
+  if (channel_.reopen_if_stale()) return;
   heartbeat_timer_.cancel();
   witness_link_.start();
   manager_index_ = (manager_index_ + 1) % addresses_.size();
-  timer_.start_after(
-      draw_backoff(scheduler_, kInitialBackoff, failure_count_++ / addresses_.size(), kMaxBackoff),
-      [this] { open_connection(); });
+  channel_.schedule_retry();
   if (scheduler_.get_time() >= min_inquiry_time_) inquiry_.start_inquiry();
-  report_failure(error);
+  report_failure(make_error(reason.code(), "manager address={}: {}", channel_.get_address(),
+                            reason.message()));
 }
 
 // Another server may have the addresses of a stopped host, so a refusal is permanent only once the
@@ -193,6 +166,7 @@ bool ManagerSubscription::set_addresses(std::vector<std::string> preferred_addre
   }
   if (addresses == addresses_ || addresses.empty()) return false;
   addresses_ = std::move(addresses);
+  channel_.set_address_count(addresses_.size());
   watcher_.set_addresses(addresses_);
   return true;
 }
@@ -200,7 +174,6 @@ bool ManagerSubscription::set_addresses(std::vector<std::string> preferred_addre
 void ManagerSubscription::update_addresses(std::vector<std::string> preferred_addresses) {
   if (!set_addresses(std::move(preferred_addresses))) return;
   manager_index_ = 0;
-  timeout_count_ = 0;
   open_connection();
 }
 

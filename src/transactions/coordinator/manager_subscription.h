@@ -2,15 +2,12 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <set>
 #include <vector>
 
 #include "coordinator/replica_inquiry.h"
 #include "coordinator/witness_link.h"
-#include "env/scheduler.h"
 #include "protocol/data_loss.h"
-#include "protocol/handshake.h"
 #include "protocol/leader_watcher.h"
 
 namespace minitx {
@@ -21,12 +18,11 @@ using ClusterFileLoader = std::function<StatusOr<ClusterConfig>()>;
 // Tries the managers in turn, with backoff, until one answers. Commits never wait for it.
 // Meanwhile it asks the replicas for the membership, and for the addresses of moved managers, and
 // keeps a WitnessLink.
-class ManagerSubscription final : private ConnectionHandler, private ReplicaInquiry::Observer {
+class ManagerSubscription final : private ReconnectingChannel::Owner,
+                                  private ReplicaInquiry::Observer {
  public:
   class Observer : public WitnessLink::Observer {
    public:
-    // Fails if `membership` is malformed.
-    virtual Status merge_membership(Membership&& membership) = 0;
     // The server has no newer membership than the merged one. Only a manager's is certainly
     // current.
     virtual void handle_server_answer(bool is_manager) = 0;
@@ -50,20 +46,21 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
   void announce_wait();
   // Does nothing between two connections, so repeat it after Observer::handle_server_answer.
   void send_claim(const DataLossClaim& claim) {
-    if (connection_) send_message(*connection_, claim);
+    channel_.get_channel().send(claim);
     witness_link_.send_claim(claim);
   }
 
  private:
   // Returns false from a failure until a manager answers.
-  bool is_subscription_intact() const { return connection_ && failure_count_ == 0; }
-  void open_connection();
+  bool is_subscription_intact() const {
+    return channel_.is_open() && channel_.get_failure_count() == 0;
+  }
+  void open_connection() override;
   void follow_leader(size_t index);
   void handle_manager_answer();
-  void start_answer_timer();
   void schedule_heartbeat();
-  void handle_message(ByteView message) override;
-  void handle_close(const Status& reason) override;
+  Status handle_message(ByteView message) override;
+  void handle_failure(const Status& reason, ChannelState last_state) override;
   Status merge_failure_entries(const FailureEntries& message) override {
     return observer_.merge_failure_entries(message);
   }
@@ -81,23 +78,15 @@ class ManagerSubscription final : private ConnectionHandler, private ReplicaInqu
 
   const ClusterId cluster_id_;
   std::vector<ManagerConfig> configured_managers_;
-  // Those that a replica named last, and then the configured ones, since a replica can be outdated.
+  // The addresses that a replica named last, which can be outdated, and then the configured ones.
   std::vector<std::string> addresses_;
   const Membership& membership_;
   const FailureLog& failure_log_;
   Scheduler& scheduler_;
-  Network& network_;
   Observer& observer_;
-  std::unique_ptr<Connection> connection_;
+  ReconnectingChannel channel_;
   size_t manager_index_ = 0;
-  uint32_t failure_count_ = 0;
-  // Only the failures by timeout lengthen the next timeout; refusals are prompt answers.
-  uint32_t timeout_count_ = 0;
   TimePoint min_announcement_time_ = TimePoint::min();
-  // The backoff, or the timeout of an answer.
-  Timer timer_;
-  // The manager has announced its leadership, but may have refused this connection just before.
-  bool is_leader_announced_ = false;
   Status last_refusal_;
   std::set<std::string> refusing_hosts_;
   LeaderWatcher watcher_;

@@ -1,5 +1,7 @@
 #include "coordinator/replica_inquiry.h"
 
+#include "coordinator/replica_cursor.h"
+
 namespace minitx {
 
 ReplicaInquiry::ReplicaInquiry(ClusterId cluster_id, const Membership& membership,
@@ -20,12 +22,7 @@ void ReplicaInquiry::start_inquiry() {
 }
 
 void ReplicaInquiry::open_connection() {
-  const size_t node_count = membership_.nodes.size();
-  const auto node_id = static_cast<NodeId>(++replica_cursor_ % node_count);
-  const std::vector<ReplicaConfig>& replicas = membership_.nodes[node_id].replicas;
-  // Replicas with the same index often share a host, so the index changes with the node too.
-  const std::string& address =
-      replicas[(replica_cursor_ / node_count + node_id) % replicas.size()].address;
+  const auto [node_id, address] = select_replica(membership_, ++replica_cursor_);
   channel_.connect(address).send(Hello{.cluster_id = cluster_id_,
                                        .purpose = ConnectionPurpose::kSubscriber,
                                        .node_id = node_id,

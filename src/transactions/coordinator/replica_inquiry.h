@@ -40,7 +40,6 @@ class ReplicaInquiry final : private ReconnectingChannel::Owner {
   Scheduler& scheduler_;
   Observer& observer_;
   ReconnectingChannel channel_;
-  // Selects the node, and then its replica. Consecutive values visit every replica.
   uint64_t replica_cursor_ = 0;
 };
 

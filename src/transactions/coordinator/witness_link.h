@@ -3,6 +3,7 @@
 #pragma once
 
 #include "env/scheduler.h"
+#include "protocol/cluster_observer.h"
 #include "protocol/message_channel.h"
 #include "protocol/proof_messages.h"
 
@@ -10,10 +11,8 @@ namespace minitx {
 
 class WitnessLink {
  public:
-  class Observer {
+  class Observer : public ClusterObserver {
    public:
-    virtual ~Observer() = default;
-    virtual Status merge_failure_entries(const FailureEntries& message) = 0;
     virtual ProofReply answer_proof_request(const ProofRequest& request) = 0;
     // Sends every DataLossClaim again.
     virtual void claim_data_losses() = 0;
