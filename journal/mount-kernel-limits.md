@@ -20,11 +20,22 @@ The two kernels gave the same results unless a row says otherwise.
 |---|---|---|
 | KB2: `RWF_APPEND` after another mount's truncation must leave a hole | The write is at the kernel's size and beyond the real one, so it can be refused. | Fixed: `ESTALE`. |
 | KB2: `RWF_NOAPPEND` cannot work | It arrives with `O_APPEND` and its own offset (Linux 6.1 refuses the flag). | **A wrong suggestion.** Writing at that offset turned a race in the mount's record of the size into lost `O_APPEND` records. It gives `EOPNOTSUPP`. |
-| CALL3: a moved directory loses its lock | With the same node id under the new parent, the kernel moved the dentry: the lock stayed, and `..` was right. A `rename` of that name to another directory gave `ESTALE` instead, because it holds the lock that the move needs. | Open. The mount could try the same id first, and a new one at the kernel's retry. |
-| KB15: `..` is stale | It sends no lookup, but its permission check sends `FUSE_GETATTR`. A lookup of the new path during that request made `..` right. | Open. It needs the change for CALL3, and the new path. |
+| CALL3: a moved directory loses its lock | With the same node id under the new parent, the kernel moved the dentry: the lock stayed, and `..` was right. A `rename` of that name to another directory gave `ESTALE` instead, because it holds the lock that the move needs. | [Fixed](mount-directory-moves.md). |
+| KB15: `..` is stale | It sends no lookup, but its permission check sends `FUSE_GETATTR`. A lookup of the new path during that request made `..` right. | [Fixed](mount-directory-moves.md). |
 | MNT14: a second caller cannot be killed | With `FOPEN_PARALLEL_DIRECT_WRITES`, Linux 7.3 sent two overwrites at once. Linux 6.1 did not, and neither did 7.3 for extending writes. | Open. Only overwrites could be fixed, and the mount's record of the size relies on the exclusive lock. |
-| CALL4: `ESTALE` for `O_CREAT` | The kernel repeats the lookup and the create once, or twice after `ECHILD`. The second lookup could return the link that the first create met, so that no second create follows. Not probed. | Open. |
-| OPEN4: an abandoned update commits late | FUSE is not the cause. The mount could withhold its reply until the outcome is known, and the caller could then not be killed. | A trade-off. The call gives `EIO`. |
+| CALL4: `ESTALE` for `O_CREAT` | The kernel repeats the lookup and the create once, or twice after `ECHILD`. The second lookup could return the link that the first create met, so that no second create follows. Not probed. | Open. If the repetition failed earlier in its path, a later call would get a removed link in place of an error. |
+| OPEN4: an abandoned update commits late | FUSE is not the cause. The mount could withhold its reply until the outcome is known, and the caller could then not be killed. | [Fixed](mount-late-updates.md) with a compare. |
+
+## Names
+
+In a probe on Linux 7.3, a mount got `SIGSTOP` while a directory was open and was the working directory, and another mount renamed it.
+`flock`, `lockf` and `getcwd` returned, the last with the old path. `stat("..")` waited, and is now right.
+
+| Case of KB15 | Evidence | The only alternative |
+|---|---|---|
+| A lock of a directory excludes only its own mount | It sends no request. | Hold a lock in the mount whenever another mount has the directory open, which refuses locks that have no conflict. |
+| `getcwd` and `/proc/self/fd` show the old path until a lookup of the new one, or a use of a directory whose parent has changed | They send no request. | Make each rename wait for every mount that knows the directory, which a paused mount defeats. |
+| A `rename` of a former ancestor into a descriptor below a moved directory gives `EINVAL` | `lock_rename` searches the dentries, and no request names the moved directory. | Validate all ancestors at each `FUSE_GETATTR`. This one is a matter of cost. |
 
 ## File data and sizes
 

@@ -35,3 +35,5 @@ A write above 1,020 KiB was not atomic either. The method of [MNT5](MNT5.md) has
 [mount-kernel-limits.md](../mount-kernel-limits.md) has a later check of these reasons.
 
 **Tests.** `test_mount_directories.py`, `test_mount_appends.py` and `LockTest.APausedHolderKeepsItsLock`, marked as expected failures.
+
+**Outcome.** `..` now follows a move. See [mount-directory-moves.md](../mount-directory-moves.md).

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from known_bugs import expect_known_bug
 from local_cluster import wait_until
-from mounts import open_descriptor, requires_fuse, with_mount_modes
+from mounts import MOUNT_MODES, mount_twice, open_descriptor, requires_fuse, with_mount_modes
 from system_calls import get_error_number, map_privately
 
 pytestmark = [requires_fuse, with_mount_modes("cache-timeout")]
@@ -83,7 +83,17 @@ def test_a_removed_file_can_be_opened_through_its_descriptor(file_paths):
     left.write_bytes(b"data")
     with open_descriptor(left) as descriptor:
         right.unlink()
-        error_number = get_error_number(Path(f"/proc/self/fd/{descriptor}").read_bytes)
+        assert Path(f"/proc/self/fd/{descriptor}").read_bytes() == b"data"
+        assert get_error_number(left.read_bytes) == errno.ENOENT
+
+
+def test_a_caller_without_a_thread_id_can_reopen_a_removed_file(single_node, tmp_path, mount_mode):
+    options = MOUNT_MODES[mount_mode][1]
+    with mount_twice(single_node, tmp_path, *options, mode="pid-namespace") as (left, right):
+        (left / "file").touch()
+        with open_descriptor(left / "file") as descriptor:
+            (right / "file").unlink()
+            error_number = get_error_number(Path(f"/proc/self/fd/{descriptor}").read_bytes)
     assert error_number in [0, errno.ESTALE]
     with expect_known_bug("CACHE2"):
         assert error_number == 0

@@ -101,7 +101,7 @@ def test_one_of_two_mounts_claims_each_directory(mount_points):
             assert sorted(error_numbers) == [0] + 3 * [errno.ENOENT]
 
 
-@with_mount_modes("default", "pid-namespace")
+@with_each_lookup_mode
 def test_the_parent_of_a_directory_follows_a_move_by_another_mount(mount_points):
     left, right = mount_points
     (left / "moved/inner").mkdir(parents=True)
@@ -120,6 +120,27 @@ def test_the_path_of_an_idle_directory_follows_a_move_by_another_mount(mount_poi
         # Like getcwd, this sends no request.
         with expect_known_bug("KB15"):
             assert os.readlink(f"/proc/self/fd/{directory}") == f"{left}/new"
+
+
+def test_a_directory_that_was_moved_and_removed_shows_no_old_parent(mount_points):
+    left, right = mount_points
+    for name in ["moved", "parent"]:
+        (right / name).mkdir()
+    with open_descriptor(left / "moved") as moved:
+        (right / "moved").rename(right / "parent/moved")
+        (right / "parent/moved").rmdir()
+        assert get_error_number(os.stat, "..", dir_fd=moved) == errno.ESTALE
+
+
+def test_a_former_ancestor_can_move_into_an_open_directory(mount_points):
+    left, right = mount_points
+    (left / "ancestor/moved/inner").mkdir(parents=True)
+    with open_descriptor(left / "ancestor/moved/inner") as inner:
+        (right / "ancestor/moved").rename(right / "moved")
+        error_number = get_error_number(os.rename, left / "ancestor", "ancestor", dst_dir_fd=inner)
+    assert error_number in [0, errno.EINVAL]
+    with expect_known_bug("KB15"):
+        assert error_number == 0
 
 
 def test_a_lock_of_a_directory_excludes_another_mount(mount_points):

@@ -91,4 +91,16 @@ Task<Attributes> look_up_parent(Transaction& transaction, InodeId directory) {
   co_return make_attributes(inode.parent, parse_bytes<Inode>(result.reads[0]));
 }
 
+Task<std::optional<uint64_t>> read_last_parent_number(Volume& volume, Attributes directory) {
+  const Bytes bytes = co_await volume.channel.read(get_inode_address(directory.inode),
+                                                   sizeof(Inode), volume.channel.make_deadline());
+  const auto inode = parse_bytes<Inode>(bytes);
+  // Freeing clears the generation and keeps the parent. A later inode has another access time.
+  if ((inode.generation != 0 && !inode.is_unlinked()) ||
+      inode.access_time != directory.access_time) {
+    co_return std::nullopt;
+  }
+  co_return inode.parent / sizeof(Inode);
+}
+
 }  // namespace minitx::fs

@@ -14,5 +14,7 @@ namespace minitx::fs {
 Task<Attributes> look_up_name(Transaction& transaction, Name name);
 // Returns the attributes of the parent of `directory`. Fails like load_directory.
 Task<Attributes> look_up_parent(Transaction& transaction, InodeId directory);
+// See MountInterface::find_last_parent_number.
+Task<std::optional<uint64_t>> read_last_parent_number(Volume& volume, Attributes directory);
 
 }  // namespace minitx::fs

@@ -62,6 +62,11 @@ Task<Attributes> MountInterface::get_parent_attributes(InodeId directory) const 
       *volume_, [=](Transaction& transaction) { return look_up_parent(transaction, directory); });
 }
 
+Task<std::optional<uint64_t>> MountInterface::find_last_parent_number(
+    const Attributes& directory) const {
+  return read_last_parent_number(*volume_, directory);
+}
+
 Task<Attributes> MountInterface::get_unfenced_attributes(InodeId inode) const {
   return run_transaction(*volume_, [=](Transaction& transaction) {
     transaction.omit_fence();

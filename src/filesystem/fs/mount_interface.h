@@ -35,6 +35,8 @@ class MountInterface {
   Task<InodeId> resolve_name(InodeId directory, std::string name) const;
   // Fails with ENOENT or ESTALE if `directory` is removed. Precondition: it is not the root.
   Task<Attributes> get_parent_attributes(InodeId directory) const;
+  // Returns the last parent of a removed directory, or std::nullopt if its inode may be reused.
+  Task<std::optional<uint64_t>> find_last_parent_number(const Attributes& directory) const;
   // Like FileSystem::get_attributes, but it also succeeds while this client has lost its locks.
   Task<Attributes> get_unfenced_attributes(InodeId inode) const;
 

@@ -54,6 +54,7 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   if (use == AttributeUse::kSeek) node->kernel.record_locked_request();
+  if (node->is_directory()) open_retries_.record_path_walk(request.get_caller());
   // Every path through a directory needs its attributes, also if it avoids the abandoned name.
   if (!node->is_directory())
     co_await context_.requests.wait_for_abandoned_updates(inode.generation);

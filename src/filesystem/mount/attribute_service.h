@@ -5,6 +5,7 @@
 #include "mount/directory_moves.h"
 #include "mount/inode_references.h"
 #include "mount/kernel_cache.h"
+#include "mount/open_retries.h"
 
 namespace minitx::mount {
 
@@ -22,8 +23,12 @@ struct AttributeUpdate {
 class AttributeService {
  public:
   AttributeService(Context& context, KernelCache& cache, InodeReferences& references,
-                   DirectoryMoves& moves)
-      : context_(context), cache_(cache), references_(references), moves_(moves) {}
+                   OpenRetries& open_retries, DirectoryMoves& moves)
+      : context_(context),
+        cache_(cache),
+        references_(references),
+        open_retries_(open_retries),
+        moves_(moves) {}
 
   Task<> get_attributes(Request& request, FuseNodeId node_id, AttributeUse use);
   Task<> set_attributes(Request& request, FuseNodeId node_id, AttributeUpdate update);
@@ -40,6 +45,7 @@ class AttributeService {
   Context& context_;
   KernelCache& cache_;
   InodeReferences& references_;
+  OpenRetries& open_retries_;
   DirectoryMoves& moves_;
 };
 

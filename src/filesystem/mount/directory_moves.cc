@@ -9,27 +9,52 @@ constexpr Duration kMoveTimeout = std::chrono::seconds(5);
 constexpr Duration kLockHolderTimeout = std::chrono::milliseconds(100);
 // A move that waits for no lock usually takes less than this.
 constexpr Duration kLockProbeDelay = std::chrono::milliseconds(10);
+// The thread of a Retry can hold a needed lock only if a further move has raced its call.
+constexpr Duration kRetryProbeDelay = std::chrono::seconds(1);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(1);
+
+fs::Error make_old_parent_error(const Node& directory) {
+  return fs::make_errno(ESTALE, "the kernel may have an old parent of inode_number={}",
+                        directory.get_inode_id().number);
+}
+
+uint64_t count_moves(const std::vector<NodePointer>& path) {
+  uint64_t move_count = 0;
+  for (const NodePointer& entry : path) move_count += entry->move_count;
+  return move_count;
+}
 
 }  // namespace
 
 Task<> DirectoryMoves::correct_parent(Request& request, NodePointer directory,
                                       fs::Attributes attributes) {
   co_await finish_moves(request, directory, std::string());
-  if (directory->id == kRootNodeId || attributes.link_count == 0) co_return kDone;
+  if (directory->id == kRootNodeId) co_return kDone;
   const NodePointer parent = context_.nodes.find_node(directory->name.parent_id);
+  if (attributes.link_count == 0) {
+    // A directory without a name cannot follow a move that has preceded its removal.
+    const auto parent_number = co_await context_.library.find_last_parent_number(attributes);
+    if (parent && parent->get_inode_id().number == parent_number &&
+        directory->former_names.empty()) {
+      co_return kDone;
+    }
+    co_return make_old_parent_error(*directory);
+  }
   if (!parent || parent->get_inode_id().number != attributes.parent_number) {
     co_await record_current_path(directory);
   }
   if (directory->former_names.empty()) co_return kDone;
-  const PathState state = co_await wait_for_move(directory, directory);
-  if (state == PathState::kFound) co_return kDone;
-  if (state == PathState::kBusy) expect_retry(request, directory);
-  co_return fs::make_errno(ESTALE, "the kernel has an old parent of inode_number={}",
-                           attributes.inode.number);
+  co_return co_await require_move(request, directory);
 }
 
-Task<> DirectoryMoves::prevent_cycle(NodePointer parent, fs::InodeId inode) {
+Task<> DirectoryMoves::require_move(Request& request, NodePointer directory) {
+  const PathState state = co_await wait_for_move(directory, directory, kLockProbeDelay);
+  if (state == PathState::kFound) co_return kDone;
+  if (state == PathState::kBusy) expect_retry(request, directory);
+  co_return make_old_parent_error(*directory);
+}
+
+Task<> DirectoryMoves::prevent_cycle(Request& request, NodePointer parent, fs::InodeId inode) {
   const NodePointer node = context_.nodes.find_shared_node(inode);
   if (!node || (node->name.parent_id == parent->id && node->former_names.empty())) co_return kDone;
   const auto may_be_below_node = [&](const NodePointer& ancestor) {
@@ -37,14 +62,11 @@ Task<> DirectoryMoves::prevent_cycle(NodePointer parent, fs::InodeId inode) {
   };
   if (absl::c_none_of(context_.nodes.list_path_nodes(*parent), may_be_below_node)) co_return kDone;
   co_await record_current_path(parent);
-  co_await wait_for_move(parent, parent);
-  co_return kDone;
+  co_return co_await require_move(request, parent);
 }
 
 void DirectoryMoves::expect_retry(const Request& request, const NodePointer& node) {
   if (node->former_names.empty()) return;
-  // With a cache timeout, the repetition might otherwise send no request before it takes its locks.
-  context_.kernel.expire_attributes(node->name.parent_id);
   retries_[{request.get_caller().thread_id, node->id}] = {node,
                                                           context_.clock.get_time() + kMoveTimeout};
 }
@@ -60,8 +82,8 @@ Task<> DirectoryMoves::finish_moves(Request& request, NodePointer directory, std
     if (node->name == Name{directory->id, name}) continue;
     // Without a thread id, the request may belong to any other system call.
     const bool is_anonymous = thread_id == kUnknownThreadId;
-    const NodePointer request_directory = is_anonymous ? directory : nullptr;
-    const PathState state = co_await wait_for_move(node, request_directory);
+    const Duration probe_delay = is_anonymous ? kLockProbeDelay : kRetryProbeDelay;
+    const PathState state = co_await wait_for_move(node, directory, probe_delay);
     // No helper can confirm the move, but the thread has reached the node after its lookup.
     if (state == PathState::kUnreachable && node == directory) node->former_names.clear();
     if (is_anonymous && state == PathState::kBusy) co_return kDone;
@@ -156,14 +178,9 @@ Task<> DirectoryMoves::move_dentries(NodePointer node, std::shared_ptr<PathState
       *state = node->former_names.empty() ? PathState::kFound : PathState::kUnreachable;
       break;
     }
-    const auto count_moves = [&path] {
-      uint64_t move_count = 0;
-      for (const NodePointer& entry : path) move_count += entry->move_count;
-      return move_count;
-    };
-    const uint64_t move_count = count_moves();
+    const uint64_t move_count = count_moves(path);
     *state = co_await context_.kernel.look_up_path(nodes.get_location(*node));
-    if (*state == PathState::kFound && count_moves() == move_count) {
+    if (*state == PathState::kFound && count_moves(path) == move_count) {
       for (const NodePointer& entry : path) entry->former_names.clear();
     }
     if (*state != PathState::kBusy) break;
@@ -187,15 +204,16 @@ Task<bool> DirectoryMoves::may_hold_lock(NodePointer request_directory) {
   co_return false;
 }
 
-Task<PathState> DirectoryMoves::wait_for_move(NodePointer node, NodePointer request_directory) {
+Task<PathState> DirectoryMoves::wait_for_move(NodePointer node, NodePointer request_directory,
+                                              Duration probe_delay) {
   Clock& clock = context_.clock;
   const Clock::Time start_time = clock.get_time();
   const auto state = std::make_shared<PathState>(PathState::kBusy);
-  context_.requests.start_background_task(move_dentries(std::move(node), state));
+  context_.requests.start_background_task(move_dentries(node, state));
   const std::function<bool()> is_finished = [&] { return *state != PathState::kBusy; };
-  co_await clock.wait_until(is_finished, kLockProbeDelay);
+  co_await clock.wait_until(is_finished, probe_delay);
   bool may_deadlock = false;
-  if (request_directory && !is_finished()) may_deadlock = co_await may_hold_lock(request_directory);
+  if (!is_finished()) may_deadlock = co_await may_hold_lock(request_directory);
   const Clock::Time deadline = start_time + (may_deadlock ? kLockHolderTimeout : kMoveTimeout);
   co_await clock.wait_until(is_finished, deadline - clock.get_time());
   co_return *state;

@@ -21,7 +21,7 @@ class DirectoryMoves {
   Task<> correct_parent(Request& request, NodePointer directory, fs::Attributes attributes);
   // Call before a lookup in `parent` returns `inode`. If that has been an ancestor of `parent`, the
   // kernel would fail with ELOOP.
-  Task<> prevent_cycle(NodePointer parent, fs::InodeId inode);
+  Task<> prevent_cycle(Request& request, NodePointer parent, fs::InodeId inode);
 
   // Call when `request` has got `node`, or ESTALE because of it.
   void expect_retry(const Request& request, const NodePointer& node);
@@ -44,9 +44,12 @@ class DirectoryMoves {
   // Moves the dentries of the node and its ancestors to their names in the node table.
   Task<> move_dentries(NodePointer node, std::shared_ptr<PathState> state);
   Task<> rename_dentry(NodePointer node);
-  // Starts move_dentries. The wait is short if a request about `request_directory`, which may be
-  // null, can hold a lock that the move needs.
-  Task<PathState> wait_for_move(NodePointer node, NodePointer request_directory);
+  // Starts move_dentries. The wait ends soon after `probe_delay` if a request about
+  // `request_directory` can hold a lock that the move needs.
+  Task<PathState> wait_for_move(NodePointer node, NodePointer request_directory,
+                                Duration probe_delay);
+  // Like wait_for_move, for the directory of `request`. Fails with ESTALE unless it is moved.
+  Task<> require_move(Request& request, NodePointer directory);
   Task<bool> may_hold_lock(NodePointer request_directory);
 
   Context& context_;

@@ -77,13 +77,18 @@ Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_fla
   const fs::InodeId inode = node->get_inode_id();
   co_await context_.requests.wait_for_abandoned_updates(inode.generation);
   fs::OpenOptions options = {.access = get_open_access(open_flags)};
-  if (node->is_name_cached && context_.nodes.get_nodes().contains(node->name.parent_id)) {
-    options.expected_name = {context_.nodes.get_node(node->name.parent_id)->get_inode_id(),
-                             node->name.name};
+  const bool may_use_name = !open_retries_.take_refusal(request.get_caller(), node_id);
+  const NodePointer parent = context_.nodes.find_node(node->name.parent_id);
+  if (may_use_name && node->is_name_cached && parent) {
+    options.expected_name = {parent->get_inode_id(), node->name.name};
   }
   const auto opened = co_await open_inode(node, options).capture();
   open_retries_.release_inode(inode);
-  if (opened.error().number == ESTALE) open_retries_.expect_retry(node->name);
+  if (opened.error().number == ESTALE) {
+    open_retries_.expect_retry(node->name);
+    if (may_use_name && !request.has_reply())
+      open_retries_.record_refusal(request.get_caller(), node_id);
+  }
   if (!opened.ok()) co_return opened.error();
   const auto applied =
       co_await cache_.apply_attributes(node, request.make_observation(*opened)).capture();

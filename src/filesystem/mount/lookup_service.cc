@@ -105,6 +105,7 @@ Task<> LookupService::look_up(Request& request, Name name) {
   RequestTable& requests = context_.requests;
   const NodePointer parent = context_.nodes.get_node(name.parent_id);
   const fs::InodeId directory = parent->get_inode_id();
+  open_retries_.record_path_walk(request.get_caller());
   co_await moves_.finish_moves(request, parent, name.name);
   co_await requests.wait_for_abandoned_updates(make_entry_key(directory, name.name));
   while (true) {
@@ -118,7 +119,7 @@ Task<> LookupService::look_up(Request& request, Name name) {
     if (request.has_reply()) co_return kDone;
     if (link_target.ok()) {
       co_await check_shared_node(name, found);
-      if (S_ISDIR(found.mode)) co_await moves_.prevent_cycle(parent, found.inode);
+      if (S_ISDIR(found.mode)) co_await moves_.prevent_cycle(request, parent, found.inode);
       co_return co_await send_entry(request, std::move(name), found, *std::move(link_target));
     }
     if (link_target.error().number != ESTALE) co_return link_target.error();

@@ -44,7 +44,7 @@ struct Server {
   DirectoryMoves moves = DirectoryMoves(context);
 
   HelperService helpers = HelperService(context);
-  AttributeService attributes = {context, cache, references, moves};
+  AttributeService attributes = {context, cache, references, open_retries, moves};
   XattrService xattrs = XattrService(context);
   DirectoryService directories = DirectoryService(context);
   LockService locks = {context, cache};
