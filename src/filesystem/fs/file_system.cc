@@ -12,6 +12,7 @@
 #include "fs/lookup.h"
 #include "fs/names.h"
 #include "fs/sweeper.h"
+#include "fs/usage.h"
 
 namespace minitx::fs {
 namespace {

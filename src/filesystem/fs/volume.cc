@@ -1,54 +1,12 @@
 #include "fs/volume.h"
 
-#include <algorithm>
-#include <bit>
-
-#include "fs/bulk_read.h"
 #include "fs/errors.h"
 #include "fs/inodes.h"
-#include "fs/placement.h"
 #include "fs/sweeper.h"
 #include "fs/transaction.h"
 
 namespace minitx::fs {
 namespace {
-
-constexpr size_t kMaxSampledGroupCount = 256;
-constexpr Duration kMaxUsageProbeTimeout = std::chrono::seconds(2);
-
-Duration get_usage_probe_timeout(const Volume& volume) {
-  return std::min(kMaxUsageProbeTimeout, volume.options.timeout / 2);
-}
-
-// Removes the groups of the nodes that do not answer, unless that is all of them.
-Task<> remove_unavailable_groups(Volume& volume, std::vector<Address>& groups) {
-  std::vector<NodeId> node_ids;
-  for (const Address group : groups) {
-    if (std::ranges::count(node_ids, get_node_id(group)) == 0)
-      node_ids.push_back(get_node_id(group));
-  }
-  const std::vector<NodeId> serving_node_ids =
-      co_await list_serving_nodes(volume, node_ids, get_usage_probe_timeout(volume));
-  if (serving_node_ids.empty()) co_return kDone;
-  std::erase_if(groups, [&](Address group) {
-    return std::ranges::count(serving_node_ids, get_node_id(group)) == 0;
-  });
-  co_return kDone;
-}
-
-Task<> adopt_serving_nodes(Volume& volume) {
-  co_await volume.groups.refresh_groups();
-  std::vector<NodeId> node_ids;
-  for (NodeId node_id = 0; node_id < volume.channel.get_node_count(); ++node_id) {
-    if (volume.groups.has_new_groups(node_id)) node_ids.push_back(node_id);
-  }
-  const std::vector<NodeId> serving_node_ids =
-      co_await list_serving_nodes(volume, node_ids, get_usage_probe_timeout(volume));
-  for (const NodeId node_id : serving_node_ids) {
-    co_await volume.groups.adopt_groups(node_id, volume.channel.make_deadline());
-  }
-  co_return kDone;
-}
 
 // Has no effect if another client formats first.
 Task<> format_volume(Volume& volume, FormatOptions options) {
@@ -92,14 +50,6 @@ Task<> raise_format_version(Channel& channel, const Superblock& stored) {
       .write(0, kSuperblockAddress, view_bytes(raised));
   co_await channel.execute(items, channel.make_deadline(), Acknowledgment::kDurable);
   co_return kDone;
-}
-
-uint64_t count_free_units(const TableLayout& layout, ByteView header) {
-  uint64_t free_count = layout.unit_count;
-  for (const char byte : header.substr(layout.bitmap_offset, layout.unit_count / 8)) {
-    free_count -= std::popcount(static_cast<uint8_t>(byte));
-  }
-  return free_count;
 }
 
 }  // namespace
@@ -171,26 +121,6 @@ void handle_rollback(Volume& volume) {
   if (volume.options.ack == Acknowledgment::kDurable) return;
   ++volume.state.hold_epoch;
   if (volume.state.is_registered()) request_repair(volume);
-}
-
-Task<Usage> read_usage(Volume& volume) {
-  co_await adopt_serving_nodes(volume);
-  const std::vector<Address> groups = volume.groups.list_groups();
-  std::vector<Address> sample;
-  std::sample(groups.begin(), groups.end(), std::back_inserter(sample), kMaxSampledGroupCount,
-              volume.random);
-  co_await remove_unavailable_groups(volume, sample);
-  const std::vector<Bytes> headers = co_await read_group_headers(volume.channel, sample);
-  const auto estimate_free_count = [&](Table table) {
-    uint64_t free_count = 0;
-    for (const Bytes& header : headers)
-      free_count += count_free_units(volume.geometry[table], header);
-    return free_count * groups.size() / sample.size();
-  };
-  co_return Usage{.inode_count = groups.size() * volume.geometry[Table::kInodes].unit_count,
-                  .free_inode_count = estimate_free_count(Table::kInodes),
-                  .block_count = groups.size() * volume.geometry[Table::kBlocks].unit_count,
-                  .free_block_count = estimate_free_count(Table::kBlocks)};
 }
 
 }  // namespace minitx::fs

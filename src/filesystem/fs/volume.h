@@ -63,6 +63,5 @@ Task<> load_superblock(Volume& volume);
 Task<Superblock> read_superblock(Channel& channel);
 // Sets a bit of Superblock::required_features durably. Must precede each use of that feature.
 Task<> require_feature(Volume& volume, uint64_t feature, Deadline deadline);
-Task<Usage> read_usage(Volume& volume);
 
 }  // namespace minitx::fs

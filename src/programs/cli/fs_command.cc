@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/file_system_access.h"
+#include "cli/fs_usage_command.h"
 #include "cli/logging.h"
 #include "config/files.h"
 #include "fs/status.h"
@@ -209,6 +210,7 @@ void register_fs_command(CLI::App& app) {
   register_check_command(command);
   register_mount_command(command);
   register_fs_pool_commands(command);
+  register_fs_usage_command(command);
 }
 
 }  // namespace minitx::cli
