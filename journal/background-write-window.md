@@ -21,7 +21,7 @@ A writer now syncs after each *window* of bytes. The question was its size.
 |---|---|
 | A constant | Rejected on paper: 64 KiB per sync limits a checkpoint to 1.6 MiB/s at a latency of 40 ms. |
 | Double it while a window takes little longer than the disk's fixed latency, which the smallest window measures | Failed 3 of 10 runs. A saturated log inflated that measurement, so the window grew to 250 ms. A window from before an idle period was also too large. |
-| **Scale the previous window to 40 ms; start at 32 KiB after an idle second** | Kept. |
+| **Scale the previous window to 40 ms; start at 32 KiB after an idle second** | Kept. On a disk of 0.5 MiB/s that start still made 4 results overdue, so it is now as many blocks as the log syncs in 40 ms, up to 32 KiB. Three runs at 0.3 and 0.5 MiB/s then had none. |
 
 A disk with a latency above 40 ms would stay at 32 KiB, so three rules allow more. A window may have the size of the log's latest frame, if that
 was synced in time for an early result. After two slow log syncs no early result is unsynced, and a window may take four of them. And a

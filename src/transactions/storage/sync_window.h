@@ -17,7 +17,7 @@ class BackgroundAllowance {
 
   void record_log_sync(uint64_t frame_bytes, Duration latency) {
     previous_latency_ = std::exchange(latency_, latency);
-    proven_bytes_ = latency <= kSlowSyncLatency ? frame_bytes : 0;
+    frame_bytes_ = frame_bytes;
   }
   // A blocked log has no unsynced record, and its node accepts no update.
   void set_log_blocked(bool is_blocked) { is_log_blocked_ = is_blocked; }
@@ -29,17 +29,22 @@ class BackgroundAllowance {
     const Duration latency = std::min(latency_, previous_latency_);
     return latency > kSlowSyncLatency ? kSlowWindowFactor * latency : kEarlyWindowTime;
   }
-  // Returns a size that the log has just synced in time for an early result.
-  uint64_t get_proven_bytes() const { return proven_bytes_; }
+  // Returns the size of a window that the log's latest sync has shown to take little time.
+  uint64_t get_min_window_bytes() const {
+    const uint64_t scaled_bytes = kDiskBlockBytes * (get_window_time() / (latency_ + 1ns));
+    return std::max(std::clamp<uint64_t>(scaled_bytes, kDiskBlockBytes, kMaxInitialBytes),
+                    latency_ <= kSlowSyncLatency ? frame_bytes_ : 0);
+  }
 
  private:
   static constexpr Duration kEarlyWindowTime = 40ms;
   static constexpr Duration kBlockedWindowTime = 10s;
   static constexpr int kSlowWindowFactor = 4;
+  static constexpr uint64_t kMaxInitialBytes = uint64_t{32} << 10;
 
   Duration latency_{};
   Duration previous_latency_{};
-  uint64_t proven_bytes_ = 0;
+  uint64_t frame_bytes_ = 0;
   bool is_log_blocked_ = false;
 };
 
@@ -55,7 +60,7 @@ class SyncWindow {
         std::min(kMaxGrowthFactor, allowance_.get_window_time() / (1.0 * last_duration_));
     const auto scaled_bytes = static_cast<uint64_t>(
         now - last_end_time_ > kSampleLifetime ? 0 : factor * static_cast<double>(last_bytes_));
-    const uint64_t size = std::max({kMinBytes, scaled_bytes, allowance_.get_proven_bytes()});
+    const uint64_t size = std::max(scaled_bytes, allowance_.get_min_window_bytes());
     return (size - std::min(size, written_bytes_)) / kDiskBlockBytes * kDiskBlockBytes;
   }
   void record_write(uint64_t byte_count, TimePoint start_time) {
@@ -70,7 +75,6 @@ class SyncWindow {
   }
 
  private:
-  static constexpr uint64_t kMinBytes = uint64_t{32} << 10;
   static constexpr double kMaxGrowthFactor = 2;
   static constexpr Duration kSampleLifetime = 1s;
 
