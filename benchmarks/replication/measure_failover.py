@@ -188,8 +188,8 @@ def print_row(name: str, values: Iterable[float]) -> None:
 @contextlib.contextmanager
 def create_cluster(arguments: argparse.Namespace, use_fault_disks: bool) -> Iterator[Cluster]:
     options = ClusterOptions(
-        3, arguments.node_size, arguments.nodes, manager_count=3, use_fault_disks=use_fault_disks,
-        use_proxies=not arguments.no_proxies,
+        3, arguments.node_size, node_count=arguments.nodes, manager_count=3,
+        use_fault_disks=use_fault_disks, use_proxies=not arguments.no_proxies,
         settings={"checkpoint_log_bytes": "128MiB", "in_memory_replica_count": arguments.in_memory},
     )
     with tempfile.TemporaryDirectory() as path, Cluster(Path(path), options) as cluster:

@@ -31,7 +31,6 @@ DEFAULT_SETTINGS: dict[str, object] = {"checkpoint_log_bytes": "256KiB"}
 class ClusterOptions:
     replica_count: int
     node_size: str = "8MiB"
-    node_count: int = CLUSTER_SIZE
     use_etcd: bool = False
     # Without etcd. One manager has a host of its own; three share those of the replicas.
     manager_count: int = 1
@@ -48,6 +47,7 @@ class ClusterOptions:
     tool_program: str = MINITX
     descriptor_limit: int | None = None
     settings: Mapping[str, object] = dataclasses.field(default_factory=dict)
+    node_count: int = CLUSTER_SIZE
 
 
 class Cluster:
