@@ -23,9 +23,9 @@ class ClientWitnessTest : public RecoveryCluster {
   void add_readers(size_t count) {
     for (size_t index = 0; index < count; ++index) {
       OtherClient& client = other_clients_.emplace_back(world_, config_, other_clients_.size());
-      client.coordinator.execute(client.coordinator.create_session({}),
-                                 Minitransaction().read(0, 0, sizeof(uint64_t)), {},
-                                 [&client](TransactionResult value) { client.result = value; });
+      client.coordinator.execute(
+          client.coordinator.create_session({}), Minitransaction().read(0, 0, sizeof(uint64_t)), {},
+          [&client](TransactionResult value) { client.result = std::move(value); });
       wait_until([&] { return client.result.has_value(); });
     }
   }
