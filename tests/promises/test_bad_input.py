@@ -20,6 +20,8 @@ FRAME_HEADER_BYTES = 4
 WELCOME_TYPE = 17
 # Of Hello::sender_id, in its frame.
 CLIENT_ID_OFFSET = 24
+PURPOSE_OFFSET = 19
+CLIENT_PURPOSE = 0
 
 
 def add_reference(transaction, **fields):
@@ -125,12 +127,18 @@ def capture_connection(cluster):
     )
     if "PTRACE" in trace.stderr:
         pytest.skip("tracing a child process is not permitted")
-    sent, received = [], []
+    connections = {}
     for line in trace.stderr.splitlines():
         data = bytes.fromhex("".join(re.findall(r"\\x(..)", line)))
-        if data and f"->{server.host.address}:{server.port}]" in line:
+        endpoints = re.search(rf":(\d+)->{re.escape(server.host.address)}:{server.port}]", line)
+        if data and endpoints:
+            sent, received = connections.setdefault(endpoints[1], ([], []))
             (sent if re.search("send|write", line) else received).append(data)
-    return sent, received
+    # A client whose manager answers late also opens connections of other purposes to this server.
+    return next(
+        (sent, received) for sent, received in connections.values()
+        if sent[0][PURPOSE_OFFSET] == CLIENT_PURPOSE
+    )
 
 
 def parse_token(answer):
@@ -165,10 +173,10 @@ class Replayer:
             with self._server.connect_socket() as connection:
                 connection.sendall(other_greeting)
                 connection.recv(1 << 16)
-        (self._greeting, *requests), (answer, *_) = capture_connection(cluster)
+        (self._greeting, *requests), answers = capture_connection(cluster)
         self._requests = b"".join(requests)
         self._client_id = encode_client_id(self._greeting)
-        self._token = parse_token(answer)
+        self._token = parse_token(b"".join(answers))
         assert self._token in self._requests and self._client_id in self._requests
 
     def replay_mutated(self, generator):
