@@ -125,10 +125,10 @@ def move_leadership(cluster: Cluster, primary: Server) -> None:
 def is_settled(cluster: Cluster) -> bool:
     """Whether each node's first replica is its primary, and its second one has the image."""
     cluster.wait_until_healthy()
-    loaded_count = cluster.options.settings["in_memory_replica_count"]
+    count = cluster.options.settings["in_memory_replica_count"]
     return all(
         node["replicas"][0]["role"] == "primary"
-        and not any(each["statistics"]["unloaded_bytes"] for each in node["replicas"][:loaded_count])
+        and not any(each["statistics"]["unloaded_bytes"] for each in node["replicas"][:count])
         for node in cluster.get_status()["nodes"]
     )
 
@@ -195,9 +195,10 @@ def create_cluster(arguments: argparse.Namespace, use_fault_disks: bool) -> Iter
     with tempfile.TemporaryDirectory() as path, Cluster(Path(path), options) as cluster:
         try:
             cluster.wait_until_healthy()
-            command = [MINITX, "bench", "populate", "--fill", str(arguments.fill), "--cluster", path]
+            command = [MINITX, "bench", "populate", "--fill", str(arguments.fill)]
             subprocess.run(
-                cluster.client_hosts[0].wrap_command(command), check=True, capture_output=True
+                cluster.client_hosts[0].wrap_command([*command, "--cluster", path]),
+                check=True, capture_output=True,
             )
             yield cluster
         finally:
