@@ -126,6 +126,7 @@ def is_settled(cluster: Cluster) -> bool:
     """Whether each node's first replica is its primary, and its second one has the image."""
     cluster.wait_until_healthy()
     count = cluster.options.settings["in_memory_replica_count"]
+    assert isinstance(count, int)
     return all(
         node["replicas"][0]["role"] == "primary"
         and not any(each["statistics"]["unloaded_bytes"] for each in node["replicas"][:count])
