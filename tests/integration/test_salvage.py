@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 import shutil
 import subprocess
 
@@ -290,7 +291,10 @@ def test_damaged_log_is_used_up_to_the_damage(start_cluster, allocate_cluster, r
     damage_stored_text(cluster.directory.glob("node-0-0/log-*"), b"damage")
     target = allocate_cluster()
     report = salvage_cluster(cluster, target)
-    assert sum("invalid log frame" in source["problem"] for source in report["sources"]) == 1
+    # The message depends on the evidence that first shows that the frame was synced.
+    problem_pattern = re.compile(r"invalid log frame|the log ends at lsn=\d+, but synced_lsn")
+    problems = [source["problem"] for source in report["sources"]]
+    assert sum(bool(problem_pattern.search(problem)) for problem in problems) == 1, problems
     assert report["is_lossless"] == (replica_count == 3)
     expected = b"beforedamagefollow" if replica_count == 3 else b"before" + bytes(12)
     assert read_bytes(target, 0, 0, 18) == expected
