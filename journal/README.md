@@ -17,9 +17,12 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [large-reply-stalls](large-reply-stalls.md) | Why large reads deposed a primary on an idle virtual machine. |
 | | [backpressure](backpressure.md) | Large requests and replies wait for their connection. |
 | | [exhausted-bitmaps](exhausted-bitmaps.md) | Allocations that find too few bits wait and fail as a batch. |
+| | [request-path](request-path.md) | The instructions that a primary spends on a request. |
 | Rollback | [dependency-granularity](dependency-granularity.md) | Dependencies per range with an age limit, compared with dependencies per node. |
 | | [rollback-depth](rollback-depth.md) | How many updates a crash undoes in the real code. |
 | | [proven-watermarks](proven-watermarks.md) | Why every omitted point carries a proof, and what that costs. |
+| | [early-backlog-limit](early-backlog-limit.md) | How many unpersisted bytes an early result may cover. |
+| | [background-write-window](background-write-window.md) | How much a background writer may leave unsynced. |
 | Replication | [failure-detection](failure-detection.md) | Followers time the last proof that the primary hears them. |
 | | [peer-connections](peer-connections.md) | Pacing the handshakes between nodes, and the round trips of a failover. |
 | | [read-leases](read-leases.md) | Majority confirmation of each read, compared with leases, and what else a stopped clock affects. |
@@ -29,6 +32,9 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
 | | [old-disks](old-disks.md) | Which processes can expose a node on old disks, and when to ask them. |
 | | [restart-rule](restart-rule.md) | Watermarks, the restart rule and `resume`, in place of forced recovery. |
+| | [client-witnesses](client-witnesses.md) | Clients give their proofs before a restart. |
+| | [log-digests](log-digests.md) | A running digest of the log exposes reverted memory. |
+| | [excluded-replicas](excluded-replicas.md) | Restarting without an absent replica. |
 | | [membership-without-overrides](membership-without-overrides.md) | The replicas approve every change of the membership. |
 | | [impossibility-arguments](impossibility-arguments.md) | Attempts to refute six arguments that a bug cannot be fixed. |
 | | [manager-restart](manager-restart.md) | How long a starting manager waits, and how a manager moves. |
@@ -63,6 +69,10 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [mount-coherence](mount-coherence.md) | Page cache, removal races, `fsync` after a rollback and interrupts in the mount, and their cost. |
 | | [mount-without-dirty-pages](mount-without-dirty-pages.md) | Why shared mappings fail, and how the kernel's sizes, pages and permissions are corrected. |
 | | [mount-kernel-limits](mount-kernel-limits.md) | Which of the mount's known issues FUSE forces. |
+| | [mount-directory-moves](mount-directory-moves.md) | Directories that another mount moves or replaces. |
+| | [mount-late-updates](mount-late-updates.md) | An update that arrives after its call has failed. |
+| | [filesystem-external-pools](filesystem-external-pools.md) | File contents on the customer's own disks. |
+| | [filesystem-extended-attributes](filesystem-extended-attributes.md) | Extended attributes without a migration. |
 | | [filesystem-gap-maps](filesystem-gap-maps.md) | Telling unwritten bytes from written zeros. |
 | | [filesystem-update-counts](filesystem-update-counts.md) | Every update changes the reported times. |
 | | [filesystem-write-denial](filesystem-write-denial.md) | `ETXTBSY` across clients. |
