@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <deque>
+#include <set>
 
 #include "node/locking/lock_table.h"
 #include "node/locking/range_index.h"
@@ -63,6 +64,30 @@ TEST_F(AccessTest, RangeIndexFindsExactlyTheConflicts) {
     conflict_count += expected ? 1 : 0;
   }
   EXPECT_GT(conflict_count, kPairCount / 10);
+}
+
+TEST_F(AccessTest, RangeIndexFindsEveryConflictingOwnerAfterInsertionsAndRemovals) {
+  std::array<std::optional<Access>, 12> owners;
+  RangeIndex<std::optional<Access>> range_index;
+  for (int step = 0; step < 50000; ++step) {
+    std::optional<Access>& owner = owners[random_.draw_index(owners.size())];
+    if (owner) {
+      range_index.remove_access(*std::exchange(owner, std::nullopt), &owner);
+    } else {
+      range_index.insert_access(owner.emplace(draw_access()), &owner);
+    }
+    const Access requested = draw_access();
+    std::set<const std::optional<Access>*> expected_owners;
+    for (const std::optional<Access>& held : owners) {
+      if (held && has_conflict(*held, requested)) expected_owners.insert(&held);
+    }
+    std::set<const std::optional<Access>*> found_owners;
+    range_index.find_conflict({&requested, 1}, [&](const std::optional<Access>& held) {
+      found_owners.insert(&held);
+      return false;
+    });
+    ASSERT_EQ(found_owners, expected_owners) << "step=" << step;
+  }
 }
 
 TEST_F(AccessTest, LockTableFindsAnEarlierWaiterIfAndOnlyIfOneConflicts) {
