@@ -96,10 +96,6 @@ bool has_restart_quorum(const RecoveryEvidence& evidence, const CopyStates& copi
     return present_count == replica_count && (is_majority(copy_count, replica_count) ||
                                               !is_rule_enabled(SafetyRule::kIntactMajority));
   }
-  if (evidence.excluded_index && copies[*evidence.excluded_index] != CopyState::kIntact &&
-      copy_count == replica_count - 1) {
-    return true;
-  }
   // An absent disk may be the only one with a record that an empty and a reverted one have lost.
   if (present_count < replica_count) {
     return is_rule_enabled(SafetyRule::kRestartQuorum)
@@ -111,6 +107,11 @@ bool has_restart_quorum(const RecoveryEvidence& evidence, const CopyStates& copi
   }
   return intersects_every_majority(copy_count, replica_count) ||
          !is_rule_enabled(SafetyRule::kIntactMajority);
+}
+
+bool has_exclusion_quorum(const RecoveryEvidence& evidence, const CopyStates& copies) {
+  return evidence.excluded_index && copies[*evidence.excluded_index] != CopyState::kIntact &&
+         std::ranges::count(copies, CopyState::kIntact) == std::ssize(copies) - 1;
 }
 
 bool has_complete_survivor(const RecoveryEvidence& evidence, const CopyStates& copies) {
@@ -159,6 +160,7 @@ QuorumKind find_quorum(const RecoveryEvidence& evidence, const CopyStates& copie
     return QuorumKind::kVoters;
   }
   if (has_restart_quorum(evidence, copies)) return QuorumKind::kRestart;
+  if (has_exclusion_quorum(evidence, copies)) return QuorumKind::kExclusion;
   return has_complete_survivor(evidence, copies) ? QuorumKind::kSurvivor : QuorumKind::kNone;
 }
 
@@ -181,7 +183,8 @@ size_t choose_primary(const RecoveryEvidence& evidence, const CopyStates& copies
 }
 
 bool has_election_quorum(const RecoveryEvidence& evidence) {
-  return find_quorum(evidence, classify_copies(evidence)) != QuorumKind::kNone;
+  const QuorumKind quorum = find_quorum(evidence, classify_copies(evidence));
+  return quorum != QuorumKind::kNone && quorum != QuorumKind::kExclusion;
 }
 
 std::optional<size_t> find_primary_index(const RecoveryEvidence& evidence) {

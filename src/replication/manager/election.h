@@ -29,6 +29,9 @@ enum class QuorumKind : uint8_t {
   // The intact copies are a restart quorum, or they are half of the copies and no replica is
   // absent. With one undetected revert, no absent disk then has a persisted record that they lack.
   kRestart,
+  // Both copies beside an excluded replica are intact. Reverted managers may have forgotten the end
+  // of the exclusion, so this counts only in an election that has polled the witnesses.
+  kExclusion,
   // One intact copy is provably complete, and every copy that is not intact is destroyed.
   kSurvivor,
 };
@@ -46,7 +49,7 @@ size_t count_voters(const RecoveryEvidence& evidence, const CopyStates& copies);
 size_t choose_primary(const RecoveryEvidence& evidence, const CopyStates& copies,
                       QuorumKind quorum);
 
-// Returns whether the connected replicas could hold an election.
+// Returns whether the connected replicas could hold an election that relies on no exclusion.
 bool has_election_quorum(const RecoveryEvidence& evidence);
 // Returns the index of the replica that claims to be the primary of the stored ballot.
 std::optional<size_t> find_primary_index(const RecoveryEvidence& evidence);

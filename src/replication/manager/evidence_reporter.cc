@@ -1,6 +1,7 @@
 #include "manager/evidence_reporter.h"
 
 #include "manager/cluster_state.h"
+#include "manager/exclusion_rule.h"
 #include "manager/membership_changes.h"
 #include "protocol/data_loss.h"
 
@@ -19,7 +20,7 @@ FailureEntries collect_entries(const FailureEntries& earlier, const FailureLog& 
     if (!missing.ok()) continue;
     for (const FailureEntry& entry : *missing) {
       // A backup's marker has no ballot, and is no evidence.
-      if (entry.ballot != 0) displaced.append_entry(entry);
+      if (entry.ballot != 0 || parse_inclusion_marker(entry)) displaced.append_entry(entry);
     }
   }
   return copy_entries_after(displaced, 0);

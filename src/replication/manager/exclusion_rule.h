@@ -8,9 +8,20 @@
 
 namespace minitx {
 
-// Stores report.exclusion if it is the latest of the node's current primary.
+// Stores report.exclusion if it is the latest of the node's current primary. The end of an
+// exclusion also appends an inclusion marker to the failure log, which makes every server and
+// client a witness of it.
 void store_exclusion(NodeId node_id, const Report& report, bool is_ballot_confirmed,
                      StateKeeper& keeper);
+
+// Returns the node whose exclusion has ended, if `entry` is an inclusion marker.
+std::optional<NodeId> parse_inclusion_marker(const FailureEntry& entry);
+
+// For managers that may have forgotten the end of the node's exclusion. A serving primary reports
+// a current exclusion again.
+void discard_exclusion(NodeId node_id, StateKeeper& keeper);
+// Discards all of them if a client has failure entries that the managers lack.
+void discard_exclusions_if_behind(const FailureLogSummary& client_log, StateKeeper& keeper);
 
 // Returns the index of the excluded replica, unless one reverted disk could hide both the end of
 // the exclusion and a record that the excluded replica has helped to persist since.

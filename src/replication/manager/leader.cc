@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "manager/exclusion_rule.h"
 
 namespace minitx {
 
@@ -30,6 +31,7 @@ void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hel
       return replicas_.accept_connection(std::move(connection), hello);
     case ConnectionPurpose::kSubscriber:
       schedule_marker_repair(hello.failure_log.epoch);
+      discard_exclusions_if_behind(hello.failure_log, keeper_);
       return subscribers_.accept_connection(std::move(connection), hello,
                                             keeper_.get_stored_state());
     case ConnectionPurpose::kAdministration: {

@@ -296,6 +296,7 @@ void NodeSupervisor::promote_replica(size_t index) {
   const auto open = std::get<OpenBallot>(std::exchange(election_, Promotion{index}));
   replicas_[index].channel->send(Promote{open.ballot, replicas_[index].report.status.last_lsn,
                                          list_required_positions(), get_stored_exclusion()});
+  if (ballot_confirmation_ == Confirmation::kMissing) confirm_ballot();
   witnesses_.stop_polling(node_id_);
   ++failure_counts_[index];
   if (open.suspect_index) ++failure_counts_[*open.suspect_index];

@@ -230,10 +230,17 @@ RecoveryPlan plan_recovery(const RecoveryEvidence& evidence) {
       return *std::move(wait);
     }
     // An election that cannot succeed would only fence a primary that may still be alive.
-    if (quorum == QuorumKind::kNone
+    if (quorum == QuorumKind::kNone || (quorum == QuorumKind::kExclusion && !is_primary_lost)
             ? copies[*index] != CopyState::kDiverged && can_gain_majority(evidence, primary)
             : !is_primary_lost) {
       return plan_with_primary(evidence, copies, quorum, primary);
+    }
+    // The primary may be deposed, and only an election can confirm a ballot with this quorum.
+    if (quorum == QuorumKind::kExclusion && !is_primary_lost) {
+      if (auto wait = check_adoption(evidence, quorum)) return *std::move(wait);
+      RecoveryPlan forecast = forecast_election(evidence, copies, quorum);
+      if (std::holds_alternative<Wait>(forecast)) return forecast;
+      return await_election(RecoveryStep::kStartElection);
     }
   }
   if (quorum == QuorumKind::kNone) return explain_missing_quorum(evidence, copies);

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "control/manager_list.h"
+#include "manager/exclusion_rule.h"
 #include "manager/membership_changes.h"
 #include "protocol/restore_marker.h"
 
@@ -61,7 +62,10 @@ Status adopt_failure_entries(const FailureEntries& message, StateKeeper& keeper)
   MINITX_RETURN_IF_ERROR(check_same_restore(entries, keeper.get_state().failure_log));
   spdlog::warn("the manager adopts failure entries from a replica: entry_count={}", entries.size());
   ClusterState& state = keeper.modify_state();
-  for (const FailureEntry& entry : entries) state.failure_log.append_entry(entry);
+  for (const FailureEntry& entry : entries) {
+    state.failure_log.append_entry(entry);
+    if (const auto node_id = parse_inclusion_marker(entry)) discard_exclusion(*node_id, keeper);
+  }
   raise_ballots(state);
   return {};
 }

@@ -25,6 +25,7 @@ WitnessSet choose_witness_set(const RecoveryEvidence& evidence, const CopyStates
                                                              : WitnessSet::kNone;
   }
   if (quorum == QuorumKind::kSurvivor) return WitnessSet::kAllServers;
+  if (quorum == QuorumKind::kExclusion) return WitnessSet::kHalfOfEachNode;
   if (evidence.has_received_final_report ||
       intersects_every_majority(count_voters(evidence, copies), copies.size())) {
     return WitnessSet::kNone;

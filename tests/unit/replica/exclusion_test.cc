@@ -1,4 +1,5 @@
 // Restarts of a node of three replicas while one has been absent for 10 s.
+#include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -142,6 +143,148 @@ TEST_F(ExclusionTest, ManagerWithOwnDiskMayShareHost) {
   exclude_last_replica();
   restart_without_last_replica();
   EXPECT_EQ(read_counter(), 2);
+}
+
+// The exclusion of replica 2 ends, and that replica and a second one raise the counter to 2. The
+// disks of the second one and of the managers then return to the time of the exclusion.
+class RevertedExclusionTest : public ExclusionTest {
+ protected:
+  void take_snapshots_during_exclusion(size_t node_count = 1, size_t manager_count = 1) {
+    start_cluster(3, node_count, manager_count);
+    isolate_machine(get_replica(2));
+    wait_until([&] { return get_node_status().replicas[2].is_excluded; });
+    increment_counter();
+    world_.run_for(3s);
+    for (TestMachine& machine : machines_) old_disks_[&machine] = machine.disk.take_snapshot();
+  }
+
+  // Replica 1 misses the update of replicas 0 and 2, and the ballot stays.
+  void commit_without_second_replica() {
+    get_replica(1).lose_power();
+    world_.get_network().heal_partitions();
+    increment_counter();
+  }
+
+  // Replica 0 remains a primary, and misses the failover and the update of replicas 1 and 2.
+  void commit_without_first_replica() {
+    world_.get_network().heal_partitions();
+    isolate_machine(get_replica(0));
+    world_.run_for(10s);
+    increment_counter();
+    world_.get_network().get_options().reset_after_partition_probability = 1;
+  }
+
+  void revert_machines(const std::vector<TestMachine*>& machines) {
+    for (TestMachine* machine : machines) restart_on_snapshot(*machine, old_disks_.at(machine));
+  }
+
+  void restart_on_old_disks() {
+    revert_machines({&get_manager(), &get_replica(0)});
+    start_machine(get_replica(1));
+  }
+
+  void expect_wait_and_no_loss() {
+    for (int step = 0; step < 2000; ++step) {
+      world_.run_for(10ms);
+      ASSERT_FALSE(get_replica(1).get_status().has_primary);
+    }
+    start_machine(get_replica(2));
+    EXPECT_EQ(read_counter(), 2);
+  }
+
+  std::map<const TestMachine*, SimulatedDisk::Snapshot> old_disks_;
+};
+
+TEST_F(RevertedExclusionTest, RevertWithoutWitnessLosesNothing) {
+  take_snapshots_during_exclusion();
+  commit_without_second_replica();
+  cut_power();
+  restart_on_old_disks();
+  world_.run_for(20s);
+  const bool serves_old_counter = get_node_status().is_available && read_counter() == 1;
+  EXPECT_KNOWN_BUG("EXCL1", EXPECT_FALSE(serves_old_counter));
+}
+
+TEST_F(RevertedExclusionTest, ReturningReplicaStopsNodeAfterLoss) {
+  take_snapshots_during_exclusion();
+  commit_without_second_replica();
+  // A replica stores its persisted LSN once per scrub_interval.
+  world_.run_for(2 * replica_options_.storage.scrub_interval);
+  cut_power();
+  restart_on_old_disks();
+  world_.run_for(20s);
+  start_machine(get_replica(2));
+  wait_until([&] { return get_node_status().wait_kind == WaitKind::kDataLoss; });
+}
+
+TEST_F(RevertedExclusionTest, UnrevertedReplicaIsWitnessOfInclusion) {
+  take_snapshots_during_exclusion();
+  world_.get_network().heal_partitions();
+  wait_until_healthy();
+  world_.run_for(1s);
+  commit_without_second_replica();
+  cut_power();
+  restart_on_old_disks();
+  expect_wait_and_no_loss();
+}
+
+TEST_F(RevertedExclusionTest, OtherNodeIsWitnessOfInclusion) {
+  take_snapshots_during_exclusion(/*node_count=*/2);
+  commit_without_second_replica();
+  world_.run_for(100ms);
+  cut_power();
+  restart_on_old_disks();
+  for (const size_t index : {0, 1, 2}) start_machine(get_replica(index, 1));
+  expect_wait_and_no_loss();
+}
+
+TEST_F(RevertedExclusionTest, IdleClientIsWitnessOfInclusion) {
+  take_snapshots_during_exclusion();
+  const std::unique_ptr<Coordinator> idle_client = std::move(coordinator_);
+  replace_client();
+  commit_without_second_replica();
+  get_manager().kill();
+  cut_power();
+  restart_on_old_disks();
+  expect_wait_and_no_loss();
+}
+
+TEST_F(RevertedExclusionTest, ManagerThatMissesLeaderElectionIsWitnessOfInclusion) {
+  manager_options_.persisted_lsn_store_interval = 1000s;
+  take_snapshots_during_exclusion(/*node_count=*/1, /*manager_count=*/3);
+  commit_without_second_replica();
+  world_.run_for(100ms);
+  cut_power();
+  revert_machines({&get_manager(), &machines_[machines_.size() - 2]});
+  world_.run_for(5s);
+  start_machine(machines_.back());
+  world_.run_for(1s);
+  revert_machines({&get_replica(0)});
+  start_machine(get_replica(1));
+  expect_wait_and_no_loss();
+}
+
+TEST_F(RevertedExclusionTest, DeposedPrimaryGainsNoFollowerBeforeWitnessesAnswer) {
+  take_snapshots_during_exclusion(/*node_count=*/2);
+  commit_without_first_replica();
+  replace_client();
+  get_replica(2).lose_power();
+  for (const size_t index : {0, 1, 2}) get_replica(index, 1).lose_power();
+  revert_machines({&get_manager(), &get_replica(1)});
+  world_.get_network().heal_partitions();
+  world_.run_for(20s);
+  EXPECT_FALSE(get_replica(1).get_status().has_primary);
+  for (const size_t index : {0, 1, 2}) start_machine(get_replica(index, 1));
+  expect_wait_and_no_loss();
+}
+
+TEST_F(ExclusionTest, FollowerAndManagerRestartBesideRunningPrimary) {
+  exclude_last_replica();
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) machine->lose_power();
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) start_machine(*machine);
+  wait_until([&] { return get_replica(1).get_status().has_primary; });
+  increment_counter();
+  EXPECT_EQ(read_counter(), 3);
 }
 
 }  // namespace
