@@ -38,7 +38,8 @@ size_t get_default_proxy_thread_count() {
 }
 
 StatusOr<std::unique_ptr<Proxy>> Proxy::start(EventLoop& loop, const ClusterConfig& config,
-                                              size_t thread_count) {
+                                              size_t thread_count,
+                                              const DelegateFactoryCreator& create_delegates) {
   std::unique_ptr<Proxy> proxy(new Proxy(loop, config.settings));
   const std::string cluster_path = find_credential_path(config, Credential::kCluster);
   const bool serves_servers = cluster_path.empty() || access(cluster_path.c_str(), R_OK) == 0;
@@ -49,7 +50,8 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::start(EventLoop& loop, const ClusterConf
     MINITX_ASSIGN_OR_RETURN(
         proxy->threads_.emplace_back(),
         RelayThread::start(config, serves_servers ? Credential::kCluster : Credential::kClient,
-                           may_have_few_clients ? kMinRelayedLocalClientCount : 0, proxy->pacers_));
+                           may_have_few_clients ? kMinRelayedLocalClientCount : 0, proxy->pacers_,
+                           create_delegates));
   }
   MINITX_ASSIGN_OR_RETURN(
       ProxyListeners listeners,
@@ -91,7 +93,8 @@ std::vector<size_t> Proxy::get_client_counts() const {
   return counts;
 }
 
-Status run_proxy(const ClusterConfig& config, size_t thread_count) {
+Status run_proxy(const ClusterConfig& config, size_t thread_count,
+                 const DelegateFactoryCreator& create_delegates) {
   raise_descriptor_limit();
   // The threads inherit it. It fails without the privilege, which costs only latency under load.
   setpriority(PRIO_PROCESS, 0, kNiceValue);
@@ -101,7 +104,8 @@ Status run_proxy(const ClusterConfig& config, size_t thread_count) {
                             spdlog::info("stopping on signal {}", signal_number);
                             loop->stop();
                           }));
-  MINITX_ASSIGN_OR_RETURN(const auto proxy, Proxy::start(*loop, config, thread_count));
+  MINITX_ASSIGN_OR_RETURN(const auto proxy,
+                          Proxy::start(*loop, config, thread_count, create_delegates));
   spdlog::info("started the proxy: pid={} cluster_id={:016x} thread_count={}", getpid(),
                config.cluster_id, thread_count);
   loop->run();

@@ -25,8 +25,9 @@ class Proxy {
  public:
   // Accepts processes on `loop`, which must outlive the proxy. Serves servers only if it can read
   // the cluster credential. Precondition: 1 <= thread_count <= kMaxProxyThreadCount.
-  static StatusOr<std::unique_ptr<Proxy>> start(EventLoop& loop, const ClusterConfig& config,
-                                                size_t thread_count);
+  static StatusOr<std::unique_ptr<Proxy>> start(
+      EventLoop& loop, const ClusterConfig& config, size_t thread_count,
+      const DelegateFactoryCreator& create_delegates = nullptr);
 
   std::vector<size_t> get_client_counts() const;
 
@@ -42,6 +43,7 @@ class Proxy {
 };
 
 // Serves until SIGTERM or SIGINT.
-Status run_proxy(const ClusterConfig& config, size_t thread_count);
+Status run_proxy(const ClusterConfig& config, size_t thread_count,
+                 const DelegateFactoryCreator& create_delegates = nullptr);
 
 }  // namespace minitx

@@ -31,10 +31,9 @@ ProxyPacers::ProxyPacers(const Settings& settings)
       server_rings(settings.proxy_wake_ups_per_second.value_or(std::max(
           kMinWakeUpsPerSecond, kWakeUpsPerCoreSecond * std::thread::hardware_concurrency()))) {}
 
-StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(const ClusterConfig& config,
-                                                          Credential credential,
-                                                          size_t min_local_client_count,
-                                                          ProxyPacers& pacers) {
+StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(
+    const ClusterConfig& config, Credential credential, size_t min_local_client_count,
+    ProxyPacers& pacers, const DelegateFactoryCreator& create_delegates) {
   std::unique_ptr<RelayThread> thread(new RelayThread(pacers));
   MINITX_ASSIGN_OR_RETURN(thread->loop_, EventLoop::create());
   NetworkOptions options = get_network_options(config, credential);
@@ -48,6 +47,7 @@ StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(const ClusterConfig& c
   LinkTimeouts timeouts;
   timeouts.max_silent_interval_count = std::clamp<int64_t>(
       process_timeout / 2 / timeouts.ping_interval, timeouts.max_silent_interval_count, INT32_MAX);
+  if (create_delegates) thread->delegates_ = create_delegates(*thread->loop_);
   thread->relay_ = std::make_unique<Relay>(
       *thread->loop_, network, [&network](ByteView token) { return network.check_token(token); },
       RelayOptions{.cluster_id = config.cluster_id,
@@ -56,7 +56,8 @@ StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(const ClusterConfig& c
                        config.settings.max_buffer_bytes.value_or(options.limits.max_buffer_bytes),
                    .min_local_client_count = min_local_client_count,
                    .timeouts = timeouts,
-                   .process_timeout = process_timeout});
+                   .process_timeout = process_timeout,
+                   .delegates = thread->delegates_.get()});
   MINITX_ASSIGN_OR_RETURN(
       thread->thread_,
       start_background_thread("minitx-relay", [pointer = thread.get()] { pointer->run_loop(); }));

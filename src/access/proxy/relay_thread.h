@@ -5,6 +5,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <thread>
 
@@ -25,13 +26,16 @@ struct ProxyPacers {
   OutputPacer server_rings;
 };
 
+// Runs once for each thread of a proxy, with that thread's loop. May return nullptr.
+using DelegateFactoryCreator =
+    std::function<std::unique_ptr<StreamDelegateFactory>(EventLoop& loop)>;
+
 class RelayThread {
  public:
   // `pacers` must outlive the thread. `credential` is that of the proxy.
-  static StatusOr<std::unique_ptr<RelayThread>> start(const ClusterConfig& config,
-                                                      Credential credential,
-                                                      size_t min_local_client_count,
-                                                      ProxyPacers& pacers);
+  static StatusOr<std::unique_ptr<RelayThread>> start(
+      const ClusterConfig& config, Credential credential, size_t min_local_client_count,
+      ProxyPacers& pacers, const DelegateFactoryCreator& create_delegates);
   // Stops the thread, and closes its links.
   ~RelayThread();
 
@@ -47,6 +51,7 @@ class RelayThread {
   std::unique_ptr<EventLoop> loop_;
   RingPoller poller_;
   std::unique_ptr<TcpNetwork> network_;
+  std::unique_ptr<StreamDelegateFactory> delegates_;
   std::unique_ptr<Relay> relay_;
   std::atomic<size_t> client_count_ = 0;
   bool is_stopping_ = false;

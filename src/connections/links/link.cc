@@ -125,9 +125,18 @@ void Link::refuse_stream(StreamId stream_id, const Status& reason) {
   send_frame({FrameType::kClose, stream_id}, encode(CloseReason{reason.code(), message}));
 }
 
-void Link::close_stream(LinkStream& stream, const Status& reason) {
+void Link::send_all_output(LinkStream& stream) {
   while (is_established_ && send_data_frame(stream)) {
   }
+}
+
+void Link::send_delegate_frame(LinkStream& stream, ByteView message) {
+  send_all_output(stream);
+  send_frame({FrameType::kDelegate, stream.id_}, message);
+}
+
+void Link::close_stream(LinkStream& stream, const Status& reason) {
+  send_all_output(stream);
   remove_stream(stream);
   refuse_stream(stream.id_, reason);
 }
@@ -230,6 +239,7 @@ bool Link::dispatch_frame(LinkFrameHeader header, ByteView payload) {
   LinkStream* stream = entry == streams_.end() ? nullptr : entry->second;
   switch (header.type) {
     case FrameType::kData:
+      ++data_frame_count_;
       record_received_data(payload.size());
       return stream == nullptr || stream->handle_data(payload);
     case FrameType::kOpen:
@@ -257,6 +267,9 @@ bool Link::dispatch_frame(LinkFrameHeader header, ByteView payload) {
       }
       return is_silent.has_value();
     }
+    case FrameType::kDelegate:
+      if (stream != nullptr) stream->handle_delegate_frame(payload);
+      return true;
     case FrameType::kPing:
       send_frame({FrameType::kPong});
       return true;
@@ -265,6 +278,8 @@ bool Link::dispatch_frame(LinkFrameHeader header, ByteView payload) {
       return true;
     case FrameType::kListen:
     case FrameType::kRoute:
+    case FrameType::kLoad:
+    case FrameType::kDelegateFactory:
       return handle_announcement(header.type, payload);
   }
   return false;

@@ -12,6 +12,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "env/scheduler.h"
 #include "links/link_frames.h"
@@ -45,6 +46,8 @@ class LinkStream {
   virtual void handle_monitor_request() {}
   // Follows Link::monitor_stream. May destroy the stream, unless the link has a monitor timeout.
   virtual void handle_silence(bool /*is_silent*/) {}
+  // May destroy the stream.
+  virtual void handle_delegate_frame(ByteView /*message*/) {}
   // Returns the next bytes that may be sent; empty if there are none.
   virtual ByteView peek_output() = 0;
   virtual void consume_output(size_t size) = 0;
@@ -76,6 +79,8 @@ class Link : private ConnectionHandler {
   // True once the peer's hello has arrived. Until then the link sends no frame.
   bool is_established() const { return is_established_; }
   size_t get_stream_count() const { return streams_.size(); }
+  // Returns the number of data frames received since the last call.
+  uint32_t take_data_frame_count() { return std::exchange(data_frame_count_, 0); }
 
   void open_stream(LinkStream& stream, const StreamRequest& request);
   // Sends as much of the stream's output as its share allows now, and the rest later.
@@ -87,7 +92,8 @@ class Link : private ConnectionHandler {
   // Arranges calls of handle_silence for this link's peer and for every hop behind it.
   void monitor_stream(LinkStream& stream);
   void send_silence(LinkStream& stream, bool is_silent);
-  // Sends the stream's output regardless of congestion, and then the close. Calls no handle_end.
+  // These two first send the stream's output, regardless of congestion. They call no handle_end.
+  void send_delegate_frame(LinkStream& stream, ByteView message);
   void close_stream(LinkStream& stream, const Status& reason);
 
  protected:
@@ -96,8 +102,8 @@ class Link : private ConnectionHandler {
   virtual void handle_establishment() {}
   // Must call accept_stream or refuse_stream, or return false, which fails the link.
   virtual bool handle_open(StreamId stream_id, const StreamRequest& request) = 0;
-  // For kListen and kRoute. False fails the link.
-  virtual bool handle_announcement(FrameType /*type*/, ByteView /*address*/) { return false; }
+  // For kListen and the later types. False fails the link.
+  virtual bool handle_announcement(FrameType /*type*/, ByteView /*payload*/) { return false; }
   // The last call, after the streams have ended. Must destroy the link.
   virtual void handle_failure(const Status& reason) = 0;
 
@@ -134,6 +140,7 @@ class Link : private ConnectionHandler {
   bool may_send_now() { return waiting_count_ == 0 && has_capacity(); }
   // Returns false if the stream has no output.
   bool send_data_frame(LinkStream& stream);
+  void send_all_output(LinkStream& stream);
   void add_waiter(LinkStream& stream);
   void check_silence();
   void report_silence(LinkStream& stream);
@@ -145,6 +152,7 @@ class Link : private ConnectionHandler {
   bool is_established_ = false;
   bool awaits_frame_ = false;  // Has sent a frame since it last received one.
   uint32_t silent_interval_count_ = 0;
+  uint32_t data_frame_count_ = 0;
   size_t unanswered_bytes_ = 0;
   const std::optional<LinkTimeouts> timeouts_;
   Timer silence_timer_;

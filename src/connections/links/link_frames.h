@@ -14,7 +14,7 @@ namespace minitx {
 using StreamId = uint32_t;
 
 inline constexpr uint64_t kLinkMagic = 0x4b4e494c58544e4d;  // "MNTXLINK"
-inline constexpr uint16_t kLinkVersion = 3;
+inline constexpr uint16_t kLinkVersion = 4;
 // A sender has at most this many bytes of a stream without a credit for them. That bounds what a
 // stopped receiver leaves in the queues between the two ends.
 inline constexpr uint32_t kStreamWindowBytes = uint32_t{1} << 20;
@@ -37,11 +37,14 @@ enum class FrameType : uint8_t {
   kClose,     // A CloseReason.
   kMonitor,   // Empty: asks the proxies on the stream's path for kSilence frames.
   kSilence,   // A bool: whether the stream's other process, or that process's proxy, is silent.
+  kDelegate,  // A message to or from the stream's StreamDelegate.
   // The remaining frames have stream id 0.
   kPing,
   kPong,
   kListen,  // From a server to its proxy: an address whose streams it accepts.
   kRoute,   // From a process to its proxy: an address to which it may open a stream later.
+  kLoad,    // From a proxy to its servers, a bool: whether many local clients keep it busy.
+  kDelegateFactory,  // From a server to its proxy: a message for the StreamDelegateFactory.
 };
 
 struct LinkFrameHeader {

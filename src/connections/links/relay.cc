@@ -39,11 +39,24 @@ class Relay::ProcessLink final : public RelayLink {
         is_client_(traffic_class == TrafficClass::kClient),
         on_close_(std::move(on_close)) {
     relay.client_count_ += is_client_;
+    relay.process_links_.push_back(this);
+    relay.schedule_load_sample();
     set_monitor_timeout(relay.options_.process_timeout);
     set_connection(std::move(connection), relay.options_.cluster_id);
   }
 
+  void sample_load() {
+    if (is_client_) relay_.client_load_.add_client_frames(take_data_frame_count());
+  }
+  void send_load() {
+    if (!is_client_) send_frame({FrameType::kLoad}, encode(relay_.client_load_.is_busy()));
+  }
+
  private:
+  void handle_establishment() override {
+    if (relay_.client_load_.is_busy()) send_load();
+  }
+
   Status check_hello(const LinkHello& hello) override {
     const std::optional<Credential> credential = relay_.authenticate_(hello.token);
     if (!credential) return {StatusCode::kPermissionDenied, "the process has an unknown token"};
@@ -56,20 +69,25 @@ class Relay::ProcessLink final : public RelayLink {
     const bool is_last_hop = target != nullptr;
     if (!is_last_hop) {
       target = relay_.connect_to_host(request.address);
-    } else if (relay_.client_count_ < relay_.options_.min_local_client_count) {
+    } else if (is_client_ && relay_.client_count_ < relay_.options_.min_local_client_count) {
       target = nullptr;
     }
     route_stream(stream_id, request, credential_, target, is_last_hop);
     return true;
   }
 
-  bool handle_announcement(FrameType type, ByteView address) override {
+  bool handle_announcement(FrameType type, ByteView payload) override {
     if (type == FrameType::kRoute) {
-      relay_.connect_to_host(address);
+      relay_.connect_to_host(payload);
       return true;
     }
-    if (credential_ != Credential::kCluster || !split_address(address).ok()) return false;
-    relay_.add_server(*this, addresses_.emplace_back(address));
+    if (credential_ != Credential::kCluster) return false;
+    if (type == FrameType::kDelegateFactory) {
+      if (auto* delegates = relay_.options_.delegates) delegates->handle_server_message(payload);
+      return true;
+    }
+    if (type != FrameType::kListen || !split_address(payload).ok()) return false;
+    relay_.add_server(*this, addresses_.emplace_back(payload));
     return true;
   }
 
@@ -80,6 +98,7 @@ class Relay::ProcessLink final : public RelayLink {
       if (entry != relay_.servers_.end() && entry->second == this) relay_.servers_.erase(entry);
     }
     relay_.client_count_ -= is_client_;
+    std::erase(relay_.process_links_, this);
     if (on_close_) on_close_();
     RelayLink::handle_failure(reason);
   }
@@ -148,7 +167,9 @@ void Relay::RelayLink::route_stream(StreamId stream_id, StreamRequest request,
     return refuse_stream(stream_id, {kNoRouteCode, "no route"});
   }
   if (is_last_hop && request.is_probe) return refuse_stream(stream_id, {});
-  const auto [incoming_end, outgoing_end] = relay_.streams_.create_stream();
+  const bool has_delegate = is_last_hop && request.traffic_class == TrafficClass::kServer;
+  const auto [incoming_end, outgoing_end] = relay_.streams_.create_stream(
+      is_last_hop, has_delegate ? relay_.options_.delegates : nullptr, request.address);
   accept_stream(incoming_end, stream_id, request.traffic_class);
   target->open_stream(outgoing_end, request);
 }
@@ -178,6 +199,20 @@ LinkType& Relay::create_link(Arguments&&... arguments) {
 void Relay::add_process(std::unique_ptr<Connection> connection, TrafficClass traffic_class,
                         Task on_close) {
   create_link<ProcessLink>(std::move(connection), traffic_class, std::move(on_close));
+}
+
+void Relay::schedule_load_sample() {
+  if (load_timer_.is_pending() || options_.delegates == nullptr ||
+      !client_load_.needs_samples(client_count_)) {
+    return;
+  }
+  load_timer_.start_after(options_.client_load.sample_interval, [this] {
+    for (ProcessLink* link : process_links_) link->sample_load();
+    if (client_load_.finish_sample()) {
+      for (ProcessLink* link : process_links_) link->send_load();
+    }
+    schedule_load_sample();
+  });
 }
 
 Link* Relay::find_server(std::string_view address) const {

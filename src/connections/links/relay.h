@@ -11,7 +11,9 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "links/client_load.h"
 #include "links/link.h"
 #include "links/relayed_stream.h"
 
@@ -29,6 +31,10 @@ struct RelayOptions {
   // A monitored process is silent after this long without a pong. Another host's proxy is silent
   // after half of it, because its own work is short and has priority over that of its processes.
   Duration process_timeout = 200ms;
+  ClientLoadOptions client_load;
+  // Creates the delegates of the streams from servers to local servers. It must outlive the relay,
+  // and may be null.
+  StreamDelegateFactory* delegates = nullptr;
 };
 
 class Relay {
@@ -71,6 +77,7 @@ class Relay {
   template <typename LinkType, typename... Arguments>
   LinkType& create_link(Arguments&&... arguments);
   void add_server(ProcessLink& link, const std::string& address);
+  void schedule_load_sample();
   // Returns nullptr unless a local process listens at `address`.
   Link* find_server(std::string_view address) const;
   // Starts to connect if there is no link. Returns nullptr if a stream must not wait for it.
@@ -83,7 +90,10 @@ class Relay {
   RelayedStreams streams_;
   absl::btree_map<uint64_t, std::unique_ptr<RelayLink>> links_;  // By time of creation.
   uint64_t last_link_id_ = 0;
+  std::vector<ProcessLink*> process_links_;
   size_t client_count_ = 0;
+  ClientLoad client_load_{options_.client_load};
+  Timer load_timer_{scheduler_};
   absl::flat_hash_map<std::string, ProcessLink*> servers_;  // By address.
   absl::flat_hash_map<std::string, Host> hosts_;
 };

@@ -14,6 +14,11 @@ class RelayedStreams::End final : public LinkStream {
 
   // Discards the backlog, and destroys both ends.
   void abort_stream(const Status& reason);
+  // Sends `data` on this end's link, or queues it.
+  void send_data(ByteView data);
+  void send_delegate_frame(ByteView message) {
+    if (get_link() != nullptr) get_link()->send_delegate_frame(*this, message);
+  }
 
  private:
   struct Backlog {
@@ -25,6 +30,7 @@ class RelayedStreams::End final : public LinkStream {
   bool handle_data(ByteView payload) override;
   bool handle_credit(uint32_t credit_bytes) override;
   void handle_end(const Status& reason) override;
+  void handle_delegate_frame(ByteView message) override;
   void handle_monitor_request() override {
     get_other_end().get_link()->monitor_stream(get_other_end());
   }
@@ -37,7 +43,6 @@ class RelayedStreams::End final : public LinkStream {
   void consume_output(size_t size) override;
 
   End& get_other_end();
-  void queue_output(ByteView payload);
   void record_congestion();
 
   // What this link's peer may still send. The relay's queues are bounded only if it complies.
@@ -46,16 +51,30 @@ class RelayedStreams::End final : public LinkStream {
   std::unique_ptr<Backlog> backlog_;  // Null if it would be empty.
 };
 
-struct RelayedStreams::Stream {
-  explicit Stream(RelayedStreams& streams) : owner(streams) {}
+struct RelayedStreams::Stream final : StreamDelegate::Port {
+  Stream(RelayedStreams& streams, bool is_last) : owner(streams), is_last_hop(is_last) {}
+
+  End& get_opener_end() { return ends[0]; }
+  End& get_server_end() { return ends[1]; }
+
+  void forward_to_server(ByteView data) override {
+    if (get_server_end().get_link() != nullptr) get_server_end().send_data(data);
+  }
+  void send_to_server(ByteView message) override { get_server_end().send_delegate_frame(message); }
+  void send_to_opener(ByteView message) override { get_opener_end().send_delegate_frame(message); }
 
   std::array<End, 2> ends{End(*this), End(*this)};
   RelayedStreams& owner;
+  const bool is_last_hop;
+  std::unique_ptr<StreamDelegate> delegate;  // May be null.
 };
 
-std::tuple<LinkStream&, LinkStream&> RelayedStreams::create_stream() {
-  auto* stream = new Stream(*this);
-  return {stream->ends[0], stream->ends[1]};
+std::tuple<LinkStream&, LinkStream&> RelayedStreams::create_stream(bool is_last_hop,
+                                                                   StreamDelegateFactory* delegates,
+                                                                   ByteView server_address) {
+  auto* stream = new Stream(*this, is_last_hop);
+  if (delegates != nullptr) stream->delegate = delegates->create_delegate(*stream, server_address);
+  return {stream->get_opener_end(), stream->get_server_end()};
 }
 
 RelayedStreams::End& RelayedStreams::End::get_other_end() {
@@ -65,22 +84,32 @@ RelayedStreams::End& RelayedStreams::End::get_other_end() {
 bool RelayedStreams::End::handle_data(ByteView payload) {
   if (payload.size() > credit_bytes_) return false;
   credit_bytes_ -= payload.size();
-  End& output = get_other_end();
-  if (output.backlog_ || !output.get_link()->try_send_data(output, payload)) {
-    output.queue_output(payload);
+  if (stream_.delegate != nullptr && this == &stream_.get_opener_end()) {
+    stream_.delegate->handle_data(payload);
+  } else {
+    get_other_end().send_data(payload);
   }
+  stream_.owner.enforce_backlog_limit();
   return true;
 }
 
-void RelayedStreams::End::queue_output(ByteView payload) {
-  RelayedStreams& owner = stream_.owner;
-  if (payload.empty()) return;
+// A server reaches only its delegate, and only that delegate reaches the opener.
+void RelayedStreams::End::handle_delegate_frame(ByteView message) {
+  if (this != &stream_.get_server_end()) return;
+  if (!stream_.is_last_hop) return stream_.send_to_opener(message);
+  if (stream_.delegate != nullptr) stream_.delegate->handle_server_message(message);
+}
+
+void RelayedStreams::End::send_data(ByteView data) {
+  if (data.empty() || (!backlog_ && data.size() <= kMaxFramePayloadBytes &&
+                       get_link()->try_send_data(*this, data))) {
+    return;
+  }
   if (!backlog_) backlog_ = std::make_unique<Backlog>();
-  backlog_->bytes += payload;
-  owner.backlog_bytes_ += payload.size();
+  backlog_->bytes += data;
+  stream_.owner.backlog_bytes_ += data.size();
   record_congestion();
   get_link()->send_output(*this);
-  owner.enforce_backlog_limit();
 }
 
 void RelayedStreams::End::record_congestion() {
@@ -98,6 +127,8 @@ void RelayedStreams::enforce_backlog_limit() {
 }
 
 void RelayedStreams::End::abort_stream(const Status& reason) {
+  // Its last message must not follow a gap in the data.
+  stream_.delegate.reset();
   consume_output(peek_output().size());
   get_link()->close_stream(*this, reason);
   handle_end(reason);
@@ -127,6 +158,7 @@ bool RelayedStreams::End::handle_credit(uint32_t credit_bytes) {
 }
 
 void RelayedStreams::End::handle_end(const Status& reason) {
+  stream_.delegate.reset();
   End& other_end = get_other_end();
   other_end.get_link()->close_stream(other_end, reason);
   for (End& end : stream_.ends) end.consume_output(end.peek_output().size());

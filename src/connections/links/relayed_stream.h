@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "links/link.h"
+#include "links/stream_delegate.h"
 
 namespace minitx {
 
@@ -12,8 +13,11 @@ class RelayedStreams {
  public:
   explicit RelayedStreams(size_t max_backlog_bytes) : max_backlog_bytes_(max_backlog_bytes) {}
 
-  // The caller adds each end to a link. The stream frees itself when either link ends it.
-  std::tuple<LinkStream&, LinkStream&> create_stream();
+  // Returns the ends toward the opener and toward the server. The caller adds each to a link. The
+  // stream frees itself when either link ends it. It gets a delegate unless `delegates` is null.
+  std::tuple<LinkStream&, LinkStream&> create_stream(bool is_last_hop,
+                                                     StreamDelegateFactory* delegates,
+                                                     ByteView server_address);
   size_t get_backlog_bytes() const { return backlog_bytes_; }
 
  private:

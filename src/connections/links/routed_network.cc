@@ -42,6 +42,8 @@ class RoutedNetwork::ProxyLink final : public Link {
   using Link::end_streams;
   using Link::send_frame;
 
+  bool is_relay_busy() const { return is_relay_busy_; }
+
  private:
   void handle_establishment() override { network_.is_proxy_trusted_ = true; }
 
@@ -59,6 +61,13 @@ class RoutedNetwork::ProxyLink final : public Link {
     return true;
   }
 
+  bool handle_announcement(FrameType type, ByteView payload) override {
+    const std::optional<bool> is_busy = decode<bool>(payload);
+    if (type != FrameType::kLoad || !is_busy) return false;
+    is_relay_busy_ = *is_busy;
+    return true;
+  }
+
   void handle_failure(const Status& reason) override {
     // The load may be the cause, and moving every connection back and forth would add to it.
     uint32_t& backoff_count = network_.search_backoff_count_;
@@ -67,6 +76,7 @@ class RoutedNetwork::ProxyLink final : public Link {
   }
 
   RoutedNetwork& network_;
+  bool is_relay_busy_ = false;
 };
 
 // An outgoing connection. While it is direct, it is also the stream of its own probes.
@@ -213,7 +223,22 @@ RoutedNetwork::~RoutedNetwork() = default;
 std::unique_ptr<Connection> RoutedNetwork::connect(const std::string& address,
                                                    ConnectionHandler& handler) {
   if (is_neighbor(address)) return direct_network_->connect(address, handler);
+  return connect_through_proxy(address, handler);
+}
+
+std::unique_ptr<Connection> RoutedNetwork::connect_through_proxy(const std::string& address,
+                                                                 ConnectionHandler& handler) {
   return std::make_unique<RoutedConnection>(*this, address, handler);
+}
+
+bool RoutedNetwork::should_relay_locally(const std::string& address) const {
+  return (options_.always_relays_locally ||
+          std::ranges::any_of(links_, &ProxyLink::is_relay_busy)) &&
+         is_neighbor(address);
+}
+
+void RoutedNetwork::send_to_delegate_factories(ByteView message) {
+  for (const auto& link : links_) link->send_frame({FrameType::kDelegateFactory}, message);
 }
 
 bool RoutedNetwork::is_neighbor(const std::string& address) const {

@@ -27,6 +27,8 @@ struct RoutingOptions {
   // A process with direct connections looks for routes after a random half to all of this time. The
   // time doubles while a proxy runs and no route appears, and when a proxy in use falls silent.
   Duration search_interval = 2s;
+  // Makes Network::should_relay_locally independent of the load.
+  bool always_relays_locally = false;
 };
 
 // Returns a handler that ignores every call, for a connection that has no owner.
@@ -48,6 +50,10 @@ class RoutedNetwork final : public Network {
   StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
                                              AcceptCallback callback) override;
   void prepare_route(const std::string& address) override;
+  bool should_relay_locally(const std::string& address) const override;
+  std::unique_ptr<Connection> connect_through_proxy(const std::string& address,
+                                                    ConnectionHandler& handler) override;
+  void send_to_delegate_factories(ByteView message) override;
 
   size_t get_direct_connection_count() const { return direct_connections_.size(); }
 
@@ -56,7 +62,7 @@ class RoutedNetwork final : public Network {
   class RoutedConnection;
   class RoutedListener;
 
-  // Returns whether this is a server and `address` is on its host. Such a connection is always
+  // Returns whether this is a server and `address` is on its host. Such a connection is normally
   // direct: it needs no packet, and the input of its sender is already coalesced.
   bool is_neighbor(const std::string& address) const;
   void attach_to_proxy();

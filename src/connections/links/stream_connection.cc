@@ -23,6 +23,10 @@ StreamConnection::~StreamConnection() { close_connection(); }
 
 std::string StreamConnection::get_peer_name() const { return is_accepted() ? "proxy" : address_; }
 
+void StreamConnection::send_to_delegate(ByteView message) {
+  if (get_link() != nullptr) get_link()->send_delegate_frame(*this, message);
+}
+
 bool StreamConnection::monitor_peer() {
   if (!is_accepted() || get_link() == nullptr) return false;
   get_link()->monitor_stream(*this);

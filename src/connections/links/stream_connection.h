@@ -21,6 +21,7 @@ class StreamConnection final : public FramedConnection, public LinkStream {
 
   Credential get_peer_credential() const override { return peer_credential_; }
   std::string get_peer_name() const override;
+  void send_to_delegate(ByteView message) override;
   bool monitor_peer() override;
   bool is_monitored_by_peer() const override { return is_monitored_by_peer_; }
 
@@ -40,6 +41,9 @@ class StreamConnection final : public FramedConnection, public LinkStream {
   void handle_end(const Status& reason) override;
   void handle_monitor_request() override { is_monitored_by_peer_ = true; }
   void handle_silence(bool is_silent) override { get_handler().handle_peer_silence(is_silent); }
+  void handle_delegate_frame(ByteView message) override {
+    get_handler().handle_delegate_message(message);
+  }
   ByteView peek_output() override;
   void consume_output(size_t size) override;
 

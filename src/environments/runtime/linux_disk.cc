@@ -41,7 +41,7 @@ Status make_open_error(std::string_view action, const std::string& path) {
   return {lacks_descriptor ? StatusCode::kResourceExhausted : status.code(), status.message()};
 }
 
-class LinuxFile final : public File {
+class LinuxFile : public File {
  public:
   LinuxFile(EventLoop& loop, WorkerPool& pool, DescriptorReserve& reserve, WriteRing* ring,
             std::string path, FileDescriptor descriptor, uint64_t size)
@@ -60,6 +60,10 @@ class LinuxFile final : public File {
   }
 
   uint64_t get_size() const override { return size_; }
+
+  bool is_truncated_externally() const override {
+    return lseek(descriptor_.get(), 0, SEEK_END) < static_cast<off_t>(size_);
+  }
 
   bool is_removed() const override {
     struct statx attributes {};
@@ -237,6 +241,17 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
         std::move(callback));
   }
 
+  void link_file(const std::string& path, const std::string& name, DiskCallback callback) override {
+    operations_.start_operation(
+        [this, path, name] {
+          unlinkat(descriptor_, name.c_str(), 0);
+          return linkat(AT_FDCWD, path.c_str(), descriptor_, name.c_str(), 0) == 0
+                     ? Status()
+                     : make_system_error("link", path + " to " + get_path(name));
+        },
+        std::move(callback));
+  }
+
   StatusOr<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
     rewinddir(stream_.get());
@@ -338,6 +353,91 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
   OperationGroup operations_{loop_, pool_};
 };
 
+// The parts of a SharedFile that outlive its LinuxFile.
+class SharedFileResources : private EventLoop::CompletionQueue {
+ protected:
+  SharedFileResources(EventLoop& loop, int descriptor) : loop_(loop) {
+    if (auto ring = WriteRing::create(loop, descriptor); ring.ok()) own_ring_ = *std::move(ring);
+    loop_.add_completion_queue(*this);
+  }
+  ~SharedFileResources() override { loop_.remove_completion_queue(*this); }
+
+  std::unique_ptr<WriteRing> own_ring_;  // May be null.
+
+ private:
+  void poll_completions() override {
+    if (own_ring_ != nullptr) own_ring_->reap_completions();
+  }
+
+  EventLoop& loop_;
+};
+
+class SharedFile final : private SharedFileResources, public LinuxFile {
+ public:
+  SharedFile(EventLoop& loop, WorkerPool& pool, DescriptorReserve& reserve, const std::string& path,
+             FileDescriptor descriptor)
+      : SharedFileResources(loop, descriptor.get()),
+        LinuxFile(loop, pool, reserve, own_ring_.get(), path, std::move(descriptor), 0),
+        remove_name_([&pool, path] { pool.submit_task([path] { unlink(path.c_str()); }); }) {}
+  ~SharedFile() override { remove_name_(); }
+
+ private:
+  Task remove_name_;
+};
+
+StatusOr<FileDescriptor> replace_shared_file(const std::filesystem::path& path_prefix,
+                                             const std::string& suffix) {
+  const std::string directory = path_prefix.parent_path();
+  const std::string name_prefix = path_prefix.filename();
+  const int descriptor = open_path(directory, O_RDONLY | O_DIRECTORY);
+  const DirectoryStream stream(descriptor < 0 ? nullptr : fdopendir(descriptor));
+  struct stat attributes {};
+  if (stream == nullptr || fstat(descriptor, &attributes) != 0) {
+    return make_system_error("open directory", directory);
+  }
+  // Another process has named the directory, and must not gain the privileges of this one.
+  if (attributes.st_uid != geteuid()) {
+    return make_error(StatusCode::kPermissionDenied,
+                      "another user owns the directory: path={} owner_uid={} process_uid={}",
+                      directory, attributes.st_uid, geteuid());
+  }
+  while (const dirent* entry = readdir(stream.get())) {  // NOLINT(concurrency-mt-unsafe)
+    if (std::string_view(entry->d_name).starts_with(name_prefix)) {
+      unlinkat(descriptor, entry->d_name, 0);
+    }
+  }
+  FileDescriptor file(
+      open_path(name_prefix + suffix, O_RDWR | O_CREAT | O_EXCL | O_DIRECT, 0600, descriptor));
+  if (!file.is_open()) return make_open_error("create", path_prefix.string() + suffix);
+  return file;
+}
+
+class LinuxSharedFileFactory final : public SharedFileFactory {
+ public:
+  explicit LinuxSharedFileFactory(EventLoop& loop) : loop_(loop) {}
+
+  void create_file(const std::string& path_prefix, const std::string& suffix,
+                   Callback callback) override {
+    const auto descriptor = std::make_shared<FileDescriptor>();
+    operations_.start_operation(
+        [=]() -> Status {
+          MINITX_ASSIGN_OR_RETURN(*descriptor, replace_shared_file(path_prefix, suffix));
+          return {};
+        },
+        [=, this, callback = std::move(callback)](const Status& status) mutable {
+          if (!status.ok()) return callback(status);
+          callback(std::unique_ptr<File>(std::make_unique<SharedFile>(
+              loop_, pool_, reserve_, path_prefix + suffix, std::move(*descriptor))));
+        });
+  }
+
+ private:
+  EventLoop& loop_;
+  DescriptorReserve reserve_{0};
+  WorkerPool pool_{kMaxDiskThreadCount};
+  OperationGroup operations_{loop_, pool_};
+};
+
 Status lock_directory(int descriptor, const std::string& directory, OpenMode mode) {
   for (Duration waited_time = 0s; waited_time < kLockTimeout; waited_time += kLockRetryDelay) {
     if (flock(descriptor, (mode == OpenMode::kReadOnly ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) {
@@ -364,6 +464,10 @@ StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& di
   MINITX_RETURN_IF_ERROR(lock_directory(dirfd(stream.get()), directory, mode));
   return std::unique_ptr<Disk>(std::make_unique<LinuxDisk>(loop, directory, std::move(stream), mode,
                                                            owner, std::move(may_recreate)));
+}
+
+std::unique_ptr<SharedFileFactory> create_shared_file_factory(EventLoop& loop) {
+  return std::make_unique<LinuxSharedFileFactory>(loop);
 }
 
 }  // namespace minitx

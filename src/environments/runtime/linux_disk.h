@@ -23,4 +23,7 @@ StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& di
                                           DirectoryOwner owner = DirectoryOwner::kCaller,
                                           std::function<bool()> may_recreate = nullptr);
 
+// The factory refuses a directory that another user owns. `loop` must outlive it.
+std::unique_ptr<SharedFileFactory> create_shared_file_factory(EventLoop& loop);
+
 }  // namespace minitx

@@ -66,6 +66,7 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   uint64_t get_size() const override { return content_->get_size(); }
+  bool is_truncated_externally() const override { return content_->get_size() < own_size_; }
 
   bool is_removed() const override {
     return std::ranges::none_of(disk_.files_,
@@ -109,7 +110,8 @@ class SimulatedDisk::OpenFile final : public File {
 
   void truncate(uint64_t size, DiskCallback callback) override {
     poster_.post_completion(disk_.options_.transfer_latency, std::move(callback), [this, size] {
-      content_->truncate(size);
+      own_size_ = std::min(size, content_->get_size());
+      content_->truncate(own_size_);
       return Status();
     });
   }
@@ -164,6 +166,7 @@ class SimulatedDisk::OpenFile final : public File {
     } else {
       content_->write(write.offset, write.data);
     }
+    own_size_ = std::max(own_size_, write.offset + write.data.size());
     return write.is_synced ? disk_.get_sync_status() : Status();
   }
 
@@ -171,6 +174,7 @@ class SimulatedDisk::OpenFile final : public File {
   CompletionPoster poster_;
   const std::string name_;
   FilePointer content_;
+  uint64_t own_size_ = content_->get_size();  // Ignores the operations of other OpenFiles.
   std::map<uint64_t, Write> writes_in_flight_;
   uint64_t write_count_ = 0;
 };
@@ -198,6 +202,16 @@ class SimulatedDisk::MountedDisk final : public Disk {
   void create_file(const std::string& name, DiskCallback callback) override {
     poster_.post_completion(disk_.options_.transfer_latency, std::move(callback), [this, name] {
       return open_file(name, OpenMode::kCreateIfMissing).status();
+    });
+  }
+
+  void link_file(const std::string& path, const std::string& name, DiskCallback callback) override {
+    poster_.post_completion(disk_.options_.transfer_latency, std::move(callback), [=, this] {
+      FilePointer file = disk_.world_.get_shared_files()[path].lock();
+      if (file == nullptr) return make_error(StatusCode::kNotFound, "no such file: path={}", path);
+      if (disk_.is_full_) return disk_.make_full_error();
+      disk_.change_directory(std::move(file), name);
+      return Status();
     });
   }
 
@@ -242,6 +256,29 @@ class SimulatedDisk::MountedDisk final : public Disk {
   CompletionPoster poster_;
 };
 
+class SimulatedDisk::FileFactory final : public SharedFileFactory {
+ public:
+  FileFactory(SimulatedDisk& disk, SimulatedProcess& process)
+      : disk_(disk), mount_(disk, process) {}
+
+  void create_file(const std::string& path_prefix, const std::string& suffix,
+                   Callback callback) override {
+    for (const auto& [name, file] : Directory(disk_.files_)) {
+      if (name.starts_with(path_prefix)) disk_.change_directory(file, "");
+    }
+    const std::string path = path_prefix + suffix;
+    mount_.create_file(path, [=, this, callback = std::move(callback)](Status status) mutable {
+      if (!status.ok()) return callback(std::move(status));
+      disk_.world_.get_shared_files()[path] = disk_.files_.at(path);
+      callback(mount_.open_file(path, OpenMode::kExisting));
+    });
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  MountedDisk mount_;
+};
+
 void SimulatedDisk::DirectoryChange::apply(Directory& directory) const {
   // A file has one name at most, also if an earlier rename was lost.
   std::erase_if(directory, [&](const auto& entry) { return entry.second == file; });
@@ -250,6 +287,11 @@ void SimulatedDisk::DirectoryChange::apply(Directory& directory) const {
 
 std::unique_ptr<Disk> SimulatedDisk::mount(SimulatedProcess& process) {
   return std::make_unique<MountedDisk>(*this, process);
+}
+
+std::unique_ptr<SharedFileFactory> SimulatedDisk::create_shared_file_factory(
+    SimulatedProcess& process) {
+  return std::make_unique<FileFactory>(*this, process);
 }
 
 void SimulatedDisk::set_stalled(bool is_stalled) {

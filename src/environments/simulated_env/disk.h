@@ -43,6 +43,8 @@ class SimulatedDisk {
   // Returns the directory as `process` sees it. If the process is dead when a file is destroyed,
   // each write in flight happens or not; completed writes stay.
   std::unique_ptr<Disk> mount(SimulatedProcess& process);
+  // Its files are on this disk, with their paths as names. Any disk can link to them.
+  std::unique_ptr<SharedFileFactory> create_shared_file_factory(SimulatedProcess& process);
 
   DiskOptions& get_options() { return options_; }
   // `observer` is called when a write or a sync starts, and must not change the world.
@@ -79,6 +81,7 @@ class SimulatedDisk {
 
  private:
   class CompletionPoster;
+  class FileFactory;
   class MountedDisk;
   class OpenFile;
   using FilePointer = std::shared_ptr<FileContent>;

@@ -14,6 +14,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
+#include <memory>
+#include <string>
 #include <vector>
 
 #include "simulated_env/event_queue.h"
@@ -22,6 +25,7 @@
 
 namespace minitx {
 
+class FileContent;
 class SimulatedProcess;
 
 class SimulatedWorld {
@@ -33,6 +37,8 @@ class SimulatedWorld {
   WorldTime get_time() const { return time_; }
   Random& get_random() { return random_; }
   SimulatedNetwork& get_network() { return network_; }
+  // The files of every SharedFileFactory, by path.
+  std::map<std::string, std::weak_ptr<FileContent>>& get_shared_files() { return shared_files_; }
   // Returns the process whose pass is running, or nullptr.
   SimulatedProcess* get_running_process() const { return running_process_; }
 
@@ -56,6 +62,7 @@ class SimulatedWorld {
   Random random_;
   SimulatedNetwork network_;
   EventQueue tasks_;
+  std::map<std::string, std::weak_ptr<FileContent>> shared_files_;
   std::vector<SimulatedProcess*> processes_;
   SimulatedProcess* running_process_ = nullptr;
   uint64_t digest_ = 0;

@@ -29,6 +29,9 @@ class File {
   virtual ~File() = default;
 
   virtual uint64_t get_size() const = 0;
+  // Returns false only if no process has truncated the file below get_size() before this call. Does
+  // not wait for the disk.
+  virtual bool is_truncated_externally() const = 0;
   // Returns whether the file has no name any more, so that no restart will find its data.
   virtual bool is_removed() const = 0;
   // Bytes past the end of the file read as zero.
@@ -61,6 +64,9 @@ class Disk {
   // Creates `name` if it is missing. Unlike open_file, it does not block the caller while the file
   // system's journal is busy. The callback runs unless the Disk is destroyed first.
   virtual void create_file(const std::string& name, DiskCallback callback) = 0;
+  // Like create_file, but `name` becomes a hard link to the file at `path`, in place of any other.
+  virtual void link_file(const std::string& path, const std::string& name,
+                         DiskCallback callback) = 0;
   // Returns the file names in ascending order.
   virtual StatusOr<std::vector<std::string>> list_files() = 0;
   // Unlike list_files, these two never wait for a concurrent create_file.
@@ -73,6 +79,19 @@ class Disk {
   // Makes every earlier creation, rename and removal durable. The callback runs unless the Disk is
   // destroyed first.
   virtual void sync_directory(DiskCallback callback) = 0;
+};
+
+// Creates files outside the data directories, for Disk::link_file. No method waits for a disk.
+class SharedFileFactory {
+ public:
+  using Callback = absl::AnyInvocable<void(StatusOr<std::unique_ptr<File>>)>;
+
+  virtual ~SharedFileFactory() = default;
+  // Removes every file whose path starts with `path_prefix`, and creates `path_prefix` + `suffix`.
+  // That name is not durable, and the file's destructor removes it. The factory must outlive the
+  // file. The callback runs unless the factory is destroyed first.
+  virtual void create_file(const std::string& path_prefix, const std::string& suffix,
+                           Callback callback) = 0;
 };
 
 }  // namespace minitx

@@ -37,6 +37,8 @@ class ConnectionHandler {
   virtual void handle_partial_message(size_t /*message_bytes*/) {}
   // See Connection::monitor_peer. A value may repeat.
   virtual void handle_peer_silence(bool /*is_silent*/) {}
+  // From the delegate in the proxy of the accepting side; see links/stream_delegate.h.
+  virtual void handle_delegate_message(ByteView /*message*/) {}
 };
 
 // The destructor, which may run inside a handler, sends what it can without waiting, closes the
@@ -69,6 +71,8 @@ class Connection {
   virtual bool monitor_peer() { return false; }
   // Becomes true some time after the peer's monitor_peer has returned true.
   virtual bool is_monitored_by_peer() const { return false; }
+  // For an accepted connection. Does nothing unless this host's proxy carries it.
+  virtual void send_to_delegate(ByteView /*message*/) {}
   // False if it shares its transport with other connections.
   virtual bool has_own_socket() const { return false; }
 };
@@ -98,6 +102,17 @@ class Network {
   virtual void prepare_route(const std::string& /*address*/) {}
   // Returns whether a connection waits for the lookup of its host name.
   virtual bool has_pending_lookup() const { return false; }
+
+  // Connections between the servers of one host are direct. Returns true if `address` is such a
+  // server, and the host is so busy that replication is cheaper through the proxy.
+  virtual bool should_relay_locally(const std::string& /*address*/) const { return false; }
+  // Like connect, but also uses the proxy for a server of this host.
+  virtual std::unique_ptr<Connection> connect_through_proxy(const std::string& address,
+                                                            ConnectionHandler& handler) {
+    return connect(address, handler);
+  }
+  // Like Connection::send_to_delegate, for a message that outlives its connection.
+  virtual void send_to_delegate_factories(ByteView /*message*/) {}
 };
 
 }  // namespace minitx

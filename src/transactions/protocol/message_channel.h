@@ -34,9 +34,16 @@ class MessageChannel final : private ConnectionHandler {
   }
   // See ConnectionHandler::handle_drain.
   void set_drain_callback(absl::AnyInvocable<void()> callback) { on_drain_ = std::move(callback); }
+  // See ConnectionHandler::handle_delegate_message.
+  void set_delegate_callback(absl::AnyInvocable<void(ByteView)> callback) {
+    on_delegate_message_ = std::move(callback);
+  }
 
   void connect(Network& network, const std::string& address) {
     connection_ = network.connect(address, *this);
+  }
+  void connect_through_proxy(Network& network, const std::string& address) {
+    connection_ = network.connect_through_proxy(address, *this);
   }
   void adopt(std::unique_ptr<Connection> connection) {
     connection_ = std::move(connection);
@@ -80,12 +87,16 @@ class MessageChannel final : private ConnectionHandler {
   void handle_peer_silence(bool is_silent) override {
     if (on_silence_) on_silence_(is_silent);
   }
+  void handle_delegate_message(ByteView message) override {
+    if (on_delegate_message_) on_delegate_message_(message);
+  }
 
   MessageCallback on_message_;
   CloseCallback on_close_;
   SilenceCallback on_silence_;
   absl::AnyInvocable<void()> on_progress_;
   absl::AnyInvocable<void()> on_drain_;
+  absl::AnyInvocable<void(ByteView)> on_delegate_message_;
   std::unique_ptr<Connection> connection_;
   Status close_reason_;
 };
