@@ -38,3 +38,28 @@ It does include a reboot of a second host of three. `managers_have_own_disks` li
 `verification/restart.pml -DEXCLUSION` is safe with one reverted and any empty disks (5,360,442 states). It fails if the exclusion is stored before both others have
 every record, if C counts before the end is stored, if a new primary does not inherit the exclusion, and, with `-DSHARED_DISK`, without the rule above.
 The first model also let a copy below its watermark count toward the two, as the restart rule does with a complete survivor. With reverted managers that loses a record, so both copies must pass.
+
+## Reverted managers beside a reverted replica (EXCL1)
+
+Release 0.4.0 waited for C in this case, so the exclusion added a loss. The first argument called all of it forced, because the disks equal those of a run in which C never returned.
+An independent review refuted that in part: the disks were equal only because nobody but the managers stored the end. Five schedules in `RevertedExclusionTest` served without a durable update.
+
+| Reachable and not reverted | Why it prevented nothing |
+|---|---|
+| A, which saw C return but missed the update | The end was in no log. |
+| Another node | It knew of the update only after a common minitransaction. |
+| A client that had not used the node | It had no proof. |
+| A manager that joined after the leader's election | The leader's snapshot overwrote the end, against I5. The persisted LSN is stored up to 1.5 s later. |
+| Any witness, while A was a deposed primary | A and B confirmed the old ballot without a poll, and B followed A. |
+
+| Option | Result |
+|---|---|
+| A file with the latest exclusion on each replica | Rejected: covers only the first row. |
+| A new ballot at each end | Rejected: covers four rows, but costs a failover per returning replica. |
+| **A marker in the failure log** | Chosen: every process already keeps, spreads and returns those entries. It covers four rows, and costs one entry per end. |
+| **Two copies confirm no ballot** | Chosen for the last row. If the managers and B restart beside a running A, the node now needs an election. |
+
+What remains is forced, and [the guarantees](../docs/guarantees.md#limits) have the proof. Storing the end on A before C counts would still lose the update to a revert of both A and B, and would stop B and C while A is down.
+A client that has only the marker counts if it reaches a manager; a replica relays its proofs, but not its failure epoch.
+
+The review also found that a manager on the host of both A and B counted as independent, although C on another host could survive the revert of that one disk. That node now waits.
