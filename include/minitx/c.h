@@ -73,6 +73,15 @@ typedef struct {
   uint64_t scale;
 } minitx_allocation_reference_t;
 
+/* See minitx::ReadPointer. A whole 64-bit offset has mask UINT64_MAX and scale 1. */
+typedef struct {
+  uint32_t read_index;
+  uint32_t data_offset;
+  uint64_t mask;
+  uint64_t base;
+  uint64_t scale;
+} minitx_read_pointer_t;
+
 minitx_transaction_t* minitx_transaction_create(void);
 void minitx_transaction_destroy(minitx_transaction_t* transaction);
 void minitx_transaction_clear(minitx_transaction_t* transaction);
@@ -81,6 +90,10 @@ void minitx_transaction_compare(minitx_transaction_t* transaction, uint32_t node
                                 size_t length);
 void minitx_transaction_read(minitx_transaction_t* transaction, uint32_t node_id, uint64_t offset,
                              uint64_t length);
+/* The result of a skipped item has length 0. */
+void minitx_transaction_read_indirect(minitx_transaction_t* transaction, uint32_t node_id,
+                                      const minitx_read_pointer_t* pointers, size_t pointer_count,
+                                      uint64_t length);
 void minitx_transaction_write(minitx_transaction_t* transaction, uint32_t node_id, uint64_t offset,
                               const void* data, const void* mask, size_t length);
 void minitx_transaction_write_with_references(minitx_transaction_t* transaction, uint32_t node_id,

@@ -15,6 +15,8 @@
  *                3 add: i64 delta
  *                4 maximize: u64 value
  *                5 allocate: u64 length, u64 count
+ *                6 indirect read, whose offset is 0: u64 length, pointer[]
+ *   pointer    u32 read_index, u32 data_offset, u64 mask, u64 base, u64 scale
  *   reference  u32 allocate_index, u32 result_index, u32 data_offset, u8 width, u64 base, u64 scale
  *   reply      u8 code, u64 transaction_id, u8 committed, u8 durable, u32 attempt_count, and then
  *                if code is MINITX_ROLLBACK: bytes message, u32 failure_epoch, u64[] ids

@@ -11,7 +11,15 @@
 
 namespace minitx {
 
-enum class ItemKind : uint8_t { kCompare, kRead, kWrite, kAdd, kMaximize, kAllocate };
+enum class ItemKind : uint8_t {
+  kCompare,
+  kRead,
+  kWrite,
+  kAdd,
+  kMaximize,
+  kAllocate,
+  kIndirectRead
+};
 
 // Stores one result of an allocate item in the data of a write item: the `width` bytes at
 // `data_offset` become the little-endian integer `base + bit_index * scale`, truncated.
@@ -20,6 +28,17 @@ struct AllocationReference {
   uint32_t result_index = 0;    // Among the `count` bits of that item.
   uint32_t data_offset = 0;
   uint8_t width = 8;  // 1 to 8.
+  uint64_t base = 0;
+  uint64_t scale = 1;
+};
+
+// A pointer in the result of an earlier read item. Its value is the little-endian integer at
+// `data_offset`, without the bits outside `mask`. It is null if that value is 0, or if that item
+// was skipped. Otherwise it points to the offset `base + value * scale`, modulo 2^64.
+struct ReadPointer {
+  uint32_t read_index = 0;  // Among the read items of both kinds, as in TransactionResult::reads.
+  uint32_t data_offset = 0;
+  uint64_t mask = UINT64_MAX;  // Its highest set bit determines the width of the integer.
   uint64_t base = 0;
   uint64_t scale = 1;
 };
@@ -34,7 +53,7 @@ class Minitransaction {
     NodeId node_id;
     uint64_t offset;
     uint64_t length;
-    uint64_t operand;      // The delta, the value or the bit count.
+    uint64_t operand;      // The delta, the value, the bit count or the pointer count.
     size_t data_position;  // Of the data, and then the mask, in the data buffer.
     size_t mask_length;
     uint32_t reference_position;
@@ -45,6 +64,14 @@ class Minitransaction {
   // `expected` and selects the bits to compare.
   Minitransaction& compare(NodeId node_id, uint64_t offset, ByteView expected, ByteView mask = {});
   Minitransaction& read(NodeId node_id, uint64_t offset, uint64_t length);
+  // Reads `length` bytes where the first of `pointers` that is not null points. The item is
+  // skipped, and its result is empty, if all are null or if that range is not inside the node. The
+  // minitransaction must modify nothing, and have items on `node_id` only.
+  Minitransaction& read_indirect(NodeId node_id, std::span<const ReadPointer> pointers,
+                                 uint64_t length);
+  Minitransaction& read_indirect(NodeId node_id, const ReadPointer& pointer, uint64_t length) {
+    return read_indirect(node_id, std::span(&pointer, 1), length);
+  }
   // A non-empty `mask` has the length of `data` and selects the bits to write.
   Minitransaction& write(NodeId node_id, uint64_t offset, ByteView data, ByteView mask = {},
                          std::span<const AllocationReference> references = {});
@@ -60,6 +87,7 @@ class Minitransaction {
   void clear();
 
   const std::vector<Item>& get_items() const { return items_; }
+  // The data of an indirect read item is the array of its pointers.
   ByteView get_data(const Item& item) const;
   ByteView get_mask(const Item& item) const;
   std::span<const AllocationReference> get_references(const Item& item) const;
@@ -101,8 +129,8 @@ struct TransactionResult {
   bool durable = false;
   // How often the library sent the minitransaction to its participants.
   uint32_t attempt_count = 0;
-  // If committed: the bytes of each read item, and the bit indexes of each allocate item. Bit 0 is
-  // the lowest bit of the first byte of the item's range.
+  // If committed: the bytes of each read item, indirect or not, and the bit indexes of each
+  // allocate item. Bit 0 is the lowest bit of the first byte of the item's range.
   std::vector<Bytes> reads;
   std::vector<std::vector<uint64_t>> allocations;
   // If not committed: the failures on at least one participant, all from one point in time.

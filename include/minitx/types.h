@@ -27,5 +27,8 @@ inline constexpr size_t kMaxItemCount = 65536;
 inline constexpr size_t kMaxTransactionBytes = size_t{32} << 20;
 // Limit on the sum of `count` over a minitransaction's allocate items.
 inline constexpr size_t kMaxAllocatedBitCount = 65536;
+// Limits on a minitransaction's indirect read items, and on the pointers of each.
+inline constexpr size_t kMaxIndirectReadCount = 64;
+inline constexpr size_t kMaxReadPointerCount = 16;
 
 }  // namespace minitx

@@ -14,7 +14,7 @@ from minitx.errors import (
     UnavailableError,
     WaitTimeoutError,
 )
-from minitx.minitransaction import AllocationReference, Minitransaction
+from minitx.minitransaction import AllocationReference, Minitransaction, ReadPointer
 from minitx.result import FailedCompare, Result
 from minitx.retry import execute_with_retry
 
@@ -31,6 +31,7 @@ __all__ = [
     "NotFoundError",
     "OutcomeUnknownError",
     "PermissionDeniedError",
+    "ReadPointer",
     "Result",
     "RollbackError",
     "Session",

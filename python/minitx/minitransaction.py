@@ -20,7 +20,7 @@ from minitx._library import MIN_INDIRECT_LENGTH
 
 BytesLike = Union[bytes, bytearray, memoryview]
 
-_COMPARE, _READ, _WRITE, _ADD, _MAXIMIZE, _ALLOCATE = range(6)
+_COMPARE, _READ, _WRITE, _ADD, _MAXIMIZE, _ALLOCATE, _INDIRECT_READ = range(7)
 _INTEGER_RANGES = {"B": UINT8, "I": UINT32, "Q": UINT64, "q": INT64}
 
 
@@ -35,6 +35,20 @@ class AllocationReference(NamedTuple):
     result_index: int = 0
     data_offset: int = 0
     width: int = 8
+    base: int = 0
+    scale: int = 1
+
+
+class ReadPointer(NamedTuple):
+    """A pointer in Result.reads[read_index], which an earlier item returns.
+
+    Its value is the little-endian integer at `data_offset`, without the bits outside `mask`. It is
+    null if that is 0. Otherwise it points to the offset base + value * scale, modulo 2**64.
+    """
+
+    read_index: int = 0
+    data_offset: int = 0
+    mask: int = UINT64[-1]
     base: int = 0
     scale: int = 1
 
@@ -65,6 +79,7 @@ _ADD_ITEM = _create_item_layout(delta="q")
 _MAXIMIZE_ITEM = _create_item_layout(value="Q")
 _ALLOCATE_ITEM = _create_item_layout(length="Q", count="Q")
 _REFERENCE = _Layout(**dict(zip(AllocationReference._fields, "IIIBQQ")))
+_POINTER = _Layout(**dict(zip(ReadPointer._fields, "IIQQQ")))
 _COUNT = _Layout(count="I")
 _EMPTY_SEQUENCE = _COUNT.pack(0)
 
@@ -93,12 +108,18 @@ def _pack_mask(mask: BytesLike, data_length: int) -> bytes:
     return _COUNT.pack(data_length) + mask_bytes
 
 
-def _pack_references(references: Iterable[AllocationReference]) -> bytes:
-    elements: list[object] = list(references) if isinstance(references, Iterable) else [None]
-    packed = [_REFERENCE.pack(*item) for item in elements if isinstance(item, AllocationReference)]
+def _pack_tuples(
+    name: str, values: object, tuple_type: type[tuple[int, ...]], layout: _Layout
+) -> bytes:
+    elements: list[object] = list(values) if isinstance(values, Iterable) else [None]
+    packed = [layout.pack(*item) for item in elements if isinstance(item, tuple_type)]
     if len(packed) != len(elements):
-        raise create_argument_error("references", references, "a list of AllocationReference")
+        raise create_argument_error(name, values, f"a list of {tuple_type.__name__}")
     return _COUNT.pack(len(packed)) + b"".join(packed)
+
+
+def _pack_references(references: Iterable[AllocationReference]) -> bytes:
+    return _pack_tuples("references", references, AllocationReference, _REFERENCE)
 
 
 class Minitransaction:
@@ -129,6 +150,21 @@ class Minitransaction:
     def read(self, node_id: int, offset: int, length: int) -> Minitransaction:
         """Returns `length` bytes in Result.reads."""
         self._parts.append(_READ_ITEM.pack(_READ, node_id, offset, length))
+        return self
+
+    def read_indirect(
+        self, node_id: int, pointers: ReadPointer | Iterable[ReadPointer], length: int
+    ) -> Minitransaction:
+        """Returns in Result.reads the `length` bytes at the first of `pointers` that is not null.
+
+        The result is empty if all are null, or if that range is not inside the node. The
+        minitransaction must modify nothing, and have items on `node_id` only.
+        """
+        pointer_list = [pointers] if isinstance(pointers, ReadPointer) else pointers
+        self._parts += (
+            _READ_ITEM.pack(_INDIRECT_READ, node_id, 0, length),
+            _pack_tuples("pointers", pointer_list, ReadPointer, _POINTER),
+        )
         return self
 
     def write(

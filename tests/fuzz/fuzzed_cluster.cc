@@ -24,7 +24,10 @@ std::vector<Minitransaction> create_transactions() {
       Minitransaction().allocate(1, 64, 4, 2).write(0, 32, zeros, {}, references),
       Minitransaction().allocate(0, 64, 1, 5).write(0, 40, zeros, {}, references).read(0, 0, 8),
       Minitransaction().compare(0, 0, zeros).write(0, 0, mask),
-      Minitransaction().read(1, 0, 128),
+      Minitransaction()
+          .read(1, 0, 128)
+          .read_indirect(1, {0, 16}, 8)
+          .read_indirect(1, {1, 0, 0xff, 3, 2}, 4),
   };
 }
 

@@ -68,6 +68,22 @@ def test_items_and_results(client, session):
     assert read_word(session, 2) == -5
 
 
+def test_indirect_reads_follow_a_list(session):
+    elements = [struct.pack("<Q5s", 2000, b"first"), struct.pack("<Q5s", 0, b"last")]
+    session.execute(Minitransaction().add(1, 0, 1000).write(1, 1000, elements[0]))
+    session.execute(Minitransaction().write(1, 2000, elements[1]))
+    transaction = Minitransaction().read(1, 0, 8)
+    for index in range(4):
+        transaction.read_indirect(1, minitx.ReadPointer(read_index=index), 13)
+    pointers = [minitx.ReadPointer(3), minitx.ReadPointer(0, 1, mask=0xFF, base=708, scale=100)]
+    transaction.read_indirect(1, pointers, 40000)
+    transaction.read_indirect(1, minitx.ReadPointer(base=64 << 20), 1)
+    [long_range] = session.execute(Minitransaction().read(1, 1008, 40000)).reads
+    assert session.execute(transaction).reads[1:] == [*elements, b"", b"", long_range, b""]
+    with pytest.raises(minitx.InvalidArgumentError, match="item_index=7 kind=add"):
+        session.execute(transaction.add(1, 0, 1))
+
+
 def test_largest_item_and_item_count(session):
     data = os.urandom(32 << 20)
     assert session.execute(Minitransaction().write(0, 1, data), timeout=60).committed
@@ -87,6 +103,8 @@ def test_largest_item_and_item_count(session):
         ("read", (0, 1 << 64, 1), "offset=18446744073709551616"),
         ("read", (0, 0, 1.5), "length=1.5"),
         ("read", ("0", 0, 1), "node_id='0'"),
+        ("read_indirect", (0, [3], 1), "pointers="),
+        ("read_indirect", (0, minitx.ReadPointer(base=-1), 1), "base=-1"),
         ("add", (0, 0, 1 << 63), "delta=9223372036854775808"),
         ("maximize", (0, 0, -1), "value=-1"),
         ("allocate", (0, 0, 8, None), "count=None"),

@@ -47,6 +47,17 @@ def test_exec_applies_every_item_kind(cluster):
     assert read_bytes(cluster, 2, 16, 4) == b"\0\0" + stored_value.to_bytes(2, "little")
 
 
+def test_exec_follows_pointers(cluster):
+    cluster.run("exec", "write 1 1 u8:0x13", "write 1 1030 hello")
+    result = cluster.run(
+        "exec",
+        "read 1 0 2",
+        "read-indirect 1 2 pointer=mask:0xff pointer=offset:1,mask:0x0f,base:1000,scale:10",
+        "read-indirect 1 2 pointer=read:1,mask:0xffff,scale:1MiB",
+    )
+    assert result.stdout == "committed\nread 0: hex:0013\nread 1: hex:6865\nread 2: hex:\n"
+
+
 def test_failed_compare_exits_with_3_and_writes_nothing(cluster):
     items = "# a comment\r\ncompare 0 0 hex:01\r\n\r\nwrite 1 0 changed\r\n"
     result = cluster.run("exec", "--file", "-", input=items, check=False)
@@ -62,6 +73,9 @@ def test_invalid_items_exit_with_2(start_cluster):
         ("read 0 64MiB 1", "offset=67108864"),
         ("read 0 -1 8", 'invalid offset "-1"'),
         ("read 0 0", "read NODE OFFSET LENGTH"),
+        ("read-indirect 0 0 8", "read-indirect NODE LENGTH pointer="),
+        ("read-indirect 0 8 pointer=width:1", 'unknown pointer field "width"'),
+        ("read-indirect 0 8 pointer=read:0", "read_index=0 earlier_read_count=0"),
         ("write 0 0 hex:abc", "pairs of hexadecimal digits"),
         ("write 0 0 0x01", "ambiguous data"),
         ("write 0 0 u8:256", "0 to 255"),

@@ -14,6 +14,10 @@ struct PackedReference : AllocationReference {
   MINITX_FIELDS(allocate_index, result_index, data_offset, width, base, scale)
 };
 
+struct PackedPointer : ReadPointer {
+  MINITX_FIELDS(read_index, data_offset, mask, base, scale)
+};
+
 struct PackedFailedCompare {
   uint32_t index;
   ByteView actual;
@@ -23,7 +27,7 @@ struct PackedFailedCompare {
 struct Call : minitx_call_t {
   ClientSession& session;
   bool is_indirect;
-  // Also owns the indirect reads of the reply.
+  // Also owns the reads whose addresses are in the reply.
   std::shared_ptr<Future> future;
   Bytes reply_bytes;
 };
@@ -70,6 +74,7 @@ bool read_item(Decoder& decoder, bool is_indirect, Minitransaction& transaction)
   }
   uint64_t operand = 0;
   uint64_t count = 0;
+  std::vector<PackedPointer> pointers;
   if (!decoder.read(operand)) return false;
   if (kind == ItemKind::kRead) {
     transaction.read(node_id, offset, operand);
@@ -79,6 +84,9 @@ bool read_item(Decoder& decoder, bool is_indirect, Minitransaction& transaction)
     transaction.maximize(node_id, offset, operand);
   } else if (kind == ItemKind::kAllocate && decoder.read(count)) {
     transaction.allocate(node_id, offset, operand, count);
+  } else if (kind == ItemKind::kIndirectRead && offset == 0 && decoder.read(pointers)) {
+    transaction.read_indirect(node_id, std::vector<ReadPointer>(pointers.begin(), pointers.end()),
+                              operand);
   } else {
     return false;
   }
@@ -108,7 +116,7 @@ std::optional<ClientSession::Request> read_request(Decoder& decoder, bool is_ind
   return {{ClientSession::ExecuteRequest{transaction, *acknowledgment}, timeout}};
 }
 
-Bytes encode_indirect_reads(const std::vector<Bytes>& reads) {
+Bytes encode_reads_by_address(const std::vector<Bytes>& reads) {
   Bytes output = encode(static_cast<uint32_t>(reads.size()));
   for (const Bytes& read : reads) {
     const uint64_t address = reinterpret_cast<uintptr_t>(read.data());
@@ -124,7 +132,7 @@ Bytes encode_reply(const TransactionResult& result, bool is_indirect) {
   };
   if (!result.status.ok()) return encode_with(result.status.message());
   if (is_indirect && std::any_of(result.reads.begin(), result.reads.end(), is_large)) {
-    return encode_with() + encode_indirect_reads(result.reads) + encode(result.allocations);
+    return encode_with() + encode_reads_by_address(result.reads) + encode(result.allocations);
   }
   if (result.committed) return encode_with(result.reads, result.allocations);
   std::vector<PackedFailedCompare> failed_compares;

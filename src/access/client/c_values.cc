@@ -42,6 +42,18 @@ void minitx_transaction_read(minitx_transaction_t* transaction, uint32_t node_id
   transaction->transaction.read(node_id, offset, length);
 }
 
+void minitx_transaction_read_indirect(minitx_transaction_t* transaction, uint32_t node_id,
+                                      const minitx_read_pointer_t* pointers, size_t pointer_count,
+                                      uint64_t length) {
+  std::vector<minitx::ReadPointer> converted_pointers;
+  converted_pointers.reserve(pointer_count);
+  for (const auto& pointer : std::span(pointers, pointer_count)) {
+    converted_pointers.push_back(
+        {pointer.read_index, pointer.data_offset, pointer.mask, pointer.base, pointer.scale});
+  }
+  transaction->transaction.read_indirect(node_id, converted_pointers, length);
+}
+
 void minitx_transaction_write(minitx_transaction_t* transaction, uint32_t node_id, uint64_t offset,
                               const void* data, const void* mask, size_t length) {
   minitx_transaction_write_with_references(transaction, node_id, offset, data, mask, length,

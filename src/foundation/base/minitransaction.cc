@@ -45,6 +45,14 @@ Minitransaction& Minitransaction::read(NodeId node_id, uint64_t offset, uint64_t
   return append_item(ItemKind::kRead, node_id, offset, length, 0);
 }
 
+Minitransaction& Minitransaction::read_indirect(NodeId node_id,
+                                                std::span<const ReadPointer> pointers,
+                                                uint64_t length) {
+  append_item(ItemKind::kIndirectRead, node_id, 0, length, pointers.size());
+  data_.append(reinterpret_cast<const char*>(pointers.data()), pointers.size_bytes());
+  return *this;
+}
+
 Minitransaction& Minitransaction::write(NodeId node_id, uint64_t offset, ByteView data,
                                         ByteView mask,
                                         std::span<const AllocationReference> references) {
@@ -78,6 +86,8 @@ void Minitransaction::clear() {
 }
 
 ByteView Minitransaction::get_data(const Item& item) const {
+  if (item.kind == ItemKind::kIndirectRead)
+    return {data_.data() + item.data_position, item.operand * sizeof(ReadPointer)};
   if (item.kind != ItemKind::kCompare && item.kind != ItemKind::kWrite) return {};
   return {data_.data() + item.data_position, item.length};
 }

@@ -84,6 +84,43 @@ StatusOr<AllocationReference> parse_reference(const std::string& text) {
   return reference;
 }
 
+StatusOr<ReadPointer> parse_pointer(const std::string& text) {
+  ReadPointer pointer;
+  const std::vector<std::string> fields = absl::StrSplit(text, ',');
+  for (const std::string& field : fields) {
+    const auto [name, value] = split_pair(field, ':');
+    MINITX_RETURN_IF_ERROR(
+        name == "read"     ? assign_number(value, name, pointer.read_index)
+        : name == "offset" ? assign_number(value, name, pointer.data_offset)
+        : name == "mask"   ? assign_number(value, name, pointer.mask)
+        : name == "base"   ? assign_number(value, name, pointer.base)
+        : name == "scale"
+            ? assign_number(value, name, pointer.scale)
+            : make_error(StatusCode::kInvalidArgument,
+                         "unknown pointer field \"{}\": expected read, offset, mask, base or scale",
+                         name));
+  }
+  return pointer;
+}
+
+// The only kind of item without an offset.
+Status append_indirect_read(const std::vector<std::string>& words, Minitransaction& transaction) {
+  const auto is_pointer = [](const std::string& word) { return word.starts_with("pointer="); };
+  if (words.size() < 4 || !std::all_of(words.begin() + 3, words.end(), is_pointer)) {
+    return {StatusCode::kInvalidArgument,
+            "expected \"read-indirect NODE LENGTH pointer=FIELD:N,... [pointer=...]\", quoted as "
+            "one argument"};
+  }
+  MINITX_ASSIGN_OR_RETURN(const NodeId node_id, parse_number(words[1], "node_id", UINT32_MAX));
+  MINITX_ASSIGN_OR_RETURN(const uint64_t length, parse_number(words[2], "length"));
+  std::vector<ReadPointer> pointers;
+  for (const std::string& word : std::span(words).subspan(3)) {
+    MINITX_ASSIGN_OR_RETURN(pointers.emplace_back(), parse_pointer(split_pair(word, '=').second));
+  }
+  transaction.read_indirect(node_id, pointers, length);
+  return {};
+}
+
 Status parse_item_option(const std::string& word, const ItemSyntax& syntax, ItemOptions& options) {
   const auto [name, value] = split_pair(word, '=');
   if (name == "mask" && (syntax.kind == ItemKind::kCompare || syntax.kind == ItemKind::kWrite)) {
@@ -163,10 +200,12 @@ StatusOr<std::vector<std::string>> split_words(const std::string& line) {
 }
 
 Status append_item(const std::vector<std::string>& words, Minitransaction& transaction) {
+  if (!words.empty() && words[0] == "read-indirect")
+    return append_indirect_read(words, transaction);
   const auto entry = kItemSyntaxes.find(words.empty() ? "" : words[0]);
   if (entry == kItemSyntaxes.end()) {
     return {StatusCode::kInvalidArgument,
-            "expected compare, read, write, add, maximize or allocate"};
+            "expected compare, read, read-indirect, write, add, maximize or allocate"};
   }
   const ItemSyntax& syntax = entry->second;
   if (words.size() < kRequiredWordCount) {

@@ -1,5 +1,4 @@
 // minitx read, write and exec: one minitransaction from the shell.
-#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
@@ -7,6 +6,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -16,6 +16,7 @@
 #include "config/files.h"
 #include "config/text.h"
 #include "minitx/client.h"
+#include "protocol/item_validation.h"
 
 namespace minitx::cli {
 namespace {
@@ -30,6 +31,7 @@ constexpr const char* kItemHelp = R"(Each item is one argument, or one line of -
   add      NODE OFFSET DELTA
   maximize NODE OFFSET VALUE
   allocate NODE OFFSET LENGTH [count=N]
+  read-indirect NODE LENGTH pointer=read:N,offset:N,mask:N,base:N,scale:N [pointer=...]
 The exit code is 3 if a compare or an allocation failed, 4 if the outcome is unknown, and 5 if
 an update committed but its result could not be printed.
 )";
@@ -86,10 +88,6 @@ std::string format_first_read(const TransactionResult& result) {
   return absl::BytesToHexString(result.reads.front()) + "\n";
 }
 
-bool is_modification(const Minitransaction::Item& item) {
-  return item.kind != ItemKind::kCompare && item.kind != ItemKind::kRead;
-}
-
 // The process must not exit before this, or nobody would get the rollback notice.
 Status confirm_early_result(Session& session, Duration timeout) {
   const Status status = session.wait_until_durable(timeout);
@@ -105,7 +103,8 @@ Status confirm_early_result(Session& session, Duration timeout) {
 
 Status execute_and_print(const Minitransaction& transaction, const TransactionOptions& options,
                          std::string (*format_default)(const TransactionResult&)) {
-  const bool is_update = absl::c_any_of(transaction.get_items(), is_modification);
+  const bool is_update =
+      std::ranges::any_of(transaction.get_items(), is_modification, &Minitransaction::Item::kind);
   if (is_update) std::signal(SIGPIPE, SIG_IGN);  // The exit code must tell the outcome.
   MINITX_ASSIGN_OR_RETURN(
       const auto client,

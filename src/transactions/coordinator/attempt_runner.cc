@@ -204,6 +204,7 @@ void AttemptRunner::apply_reply(NodeId node_id, Reply& reply) {
 void AttemptRunner::handle_vote(Transaction& transaction, size_t participant_index, Reply& reply) {
   transaction.share_states[participant_index].has_read_data = true;
   transaction.read_data[participant_index].swap(reply.data);
+  transaction.skipped_reads = reply.skipped_reads;
   if (transaction.stage == Stage::kVoting || reply.verdict != Verdict::kYes) {
     transaction.tally.add_reply(participant_index, reply, durability_, [this](NodeId node_id) {
       return links_.get_link(node_id).get_proven_watermark();
@@ -247,7 +248,8 @@ void AttemptRunner::conclude_if_decided(Transaction& transaction) {
   transaction.result = {};
   transaction.vector = decision.vector;
   if (!transaction.plan.fill_success({transaction.read_data.data(), transaction.read_data.size()},
-                                     decision.votes, transaction.result)) {
+                                     transaction.skipped_reads, decision.votes,
+                                     transaction.result)) {
     return fail_transaction(transaction,
                             make_malformed_reply_error(transaction, StatusCode::kOutcomeUnknown));
   }

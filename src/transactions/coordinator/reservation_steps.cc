@@ -129,7 +129,7 @@ bool is_compared(const Minitransaction& items, const NodeAddress& address) {
 bool modifies_compared_range(const Minitransaction& items) {
   std::vector<const Item*> sorted_items;
   for (const Item& item : items.get_items()) {
-    if (item.kind != ItemKind::kRead) sorted_items.push_back(&item);
+    if (!is_read(item.kind)) sorted_items.push_back(&item);
   }
   std::ranges::sort(sorted_items, {}, [](const Item* item) { return get_item_address(*item); });
   NodeAddress compared_end;

@@ -93,6 +93,7 @@ struct Transaction {
   VoteTally tally;
   absl::InlinedVector<ShareState, 3> share_states;
   absl::InlinedVector<Bytes, 3> read_data;
+  uint64_t skipped_reads = 0;  // See Reply::skipped_reads.
 
   // The outcome, and the points that it depends on.
   TransactionResult result;

@@ -3,12 +3,23 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/zero_runs.h"
 #include "protocol/item_validation.h"
 
 namespace minitx {
+namespace {
+
+// Returns the number of bytes that a successful reply has for `item`. Consumes the bit of an
+// indirect read in `skipped_reads`.
+uint64_t get_result_length(const Minitransaction::Item& item, uint64_t& skipped_reads) {
+  if (item.kind != ItemKind::kIndirectRead) return item.kind == ItemKind::kRead ? item.length : 0;
+  return std::exchange(skipped_reads, skipped_reads >> 1) % 2 == 0 ? item.length : 0;
+}
+
+}  // namespace
 
 Status TransactionPlan::assign_transaction(const Minitransaction& transaction,
                                            std::span<const NodeConfig> nodes) {
@@ -34,6 +45,11 @@ Status TransactionPlan::assign_transaction(const Minitransaction& transaction,
   assign_shares();
   for (size_t index = 0; reference_count > 0 && index < items.size(); ++index) {
     MINITX_RETURN_IF_ERROR(validate_references(index));
+  }
+  if (!has_indirect_read_) return {};
+  IndirectReadValidator indirect_read_validator;
+  for (const Minitransaction::Item& item : items) {
+    MINITX_RETURN_IF_ERROR(indirect_read_validator.validate_item(item, transaction.get_data(item)));
   }
   return {};
 }
@@ -99,8 +115,11 @@ void TransactionPlan::assign_shares() {
   kind_indexes_.clear();
   total_bytes_ = 0;
   is_update_ = false;
+  has_indirect_read_ = false;
   for (const Minitransaction::Item& item : items) {
-    kind_indexes_.push_back(kind_counts[static_cast<size_t>(item.kind)]++);
+    const ItemKind kind = is_read(item.kind) ? ItemKind::kRead : item.kind;
+    kind_indexes_.push_back(kind_counts[static_cast<size_t>(kind)]++);
+    has_indirect_read_ |= kind != item.kind;
     total_bytes_ += item.length;
     is_update_ = is_update_ || is_modification(item.kind);
   }
@@ -120,7 +139,7 @@ void TransactionPlan::assign_shares() {
     }
     Share& share = shares_.back();
     share.end = position + 1;
-    if (item.kind == ItemKind::kRead) share.read_bytes += item.length;
+    if (is_read(item.kind)) share.read_bytes += item.length;
     if (item.kind == ItemKind::kAllocate) {
       const auto count = static_cast<uint32_t>(item.operand);
       allocations_[kind_indexes_[sorted_indexes_[position]]] = {
@@ -174,30 +193,38 @@ void TransactionPlan::fill_prepare(const Share& share, Prepare& prepare) const {
   }
 }
 
-bool TransactionPlan::fill_success(std::span<Bytes> read_data, std::span<const VoteSummary> votes,
+bool TransactionPlan::fill_success(std::span<Bytes> read_data, uint64_t skipped_reads,
+                                   std::span<const VoteSummary> votes,
                                    TransactionResult& result) const {
   result.committed = true;
+  if (skipped_reads != 0 && !has_indirect_read_) return false;
   result.reads.resize(read_count_);
   for (size_t share_index = 0; share_index < shares_.size(); ++share_index) {
     const Share& share = shares_[share_index];
     if (votes[share_index].allocations.size() != share.allocated_bit_count) return false;
-    const bool is_packed = read_data[share_index].size() != share.read_bytes;
-    Bytes unpacked;
-    if (is_packed && !unpack_zero_runs(read_data[share_index], share.read_bytes, unpacked)) {
-      return false;
+    uint64_t read_bytes = share.read_bytes;
+    if (uint64_t remaining_bits = skipped_reads; remaining_bits != 0) {
+      read_bytes = 0;
+      for (const Minitransaction::Item& item : transaction_.get_items()) {
+        read_bytes += get_result_length(item, remaining_bits);
+      }
     }
+    const bool is_packed = read_data[share_index].size() != read_bytes;
+    Bytes unpacked;
+    if (is_packed && !unpack_zero_runs(read_data[share_index], read_bytes, unpacked)) return false;
     Bytes& data = is_packed ? unpacked : read_data[share_index];
     size_t data_position = 0;
-    for (uint32_t position = share.begin; data_position < share.read_bytes; ++position) {
+    for (uint32_t position = share.begin; data_position < read_bytes; ++position) {
       const Minitransaction::Item& item = transaction_.get_items()[sorted_indexes_[position]];
-      if (item.kind != ItemKind::kRead) continue;
+      const uint64_t length = get_result_length(item, skipped_reads);
+      if (length == 0) continue;
       Bytes& read = result.reads[kind_indexes_[sorted_indexes_[position]]];
-      if (item.length == share.read_bytes) {
+      if (length == read_bytes) {
         read.swap(data);
       } else {
-        read.assign(data, data_position, item.length);
+        read.assign(data, data_position, length);
       }
-      data_position += item.length;
+      data_position += length;
     }
   }
   for (const Allocation& allocation : allocations_) {

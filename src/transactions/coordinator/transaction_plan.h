@@ -49,8 +49,8 @@ class TransactionPlan {
   void fill_prepare(const Share& share, Prepare& prepare) const;
   // These return false if the sizes in the replies do not match the items. `read_data` and `votes`
   // have an element per share.
-  bool fill_success(std::span<Bytes> read_data, std::span<const VoteSummary> votes,
-                    TransactionResult& result) const;
+  bool fill_success(std::span<Bytes> read_data, uint64_t skipped_reads,
+                    std::span<const VoteSummary> votes, TransactionResult& result) const;
   bool fill_failure(const Share& share, const Reply& reply, TransactionResult& result) const;
 
  private:
@@ -67,13 +67,14 @@ class TransactionPlan {
 
   Minitransaction transaction_;
   std::vector<uint32_t> sorted_indexes_;
-  // For each item, its index among the items of its kind.
+  // For each item, its index among the items of its kind. Indirect reads count as reads.
   std::vector<uint32_t> kind_indexes_;
   std::vector<Allocation> allocations_;
   absl::InlinedVector<Share, 3> shares_;
   uint32_t read_count_ = 0;
   uint64_t total_bytes_ = 0;
   bool is_update_ = false;
+  bool has_indirect_read_ = false;
 };
 
 }  // namespace minitx

@@ -69,7 +69,7 @@ bool Participant::load_recovered_ranges() {
   for (const NodeState::OpenVote* open_vote : context_.state.list_open_votes()) {
     Request request;
     restore_vote(*open_vote, context_.node_id, request);
-    is_loaded = load_items(request.prepare, image) && is_loaded;
+    is_loaded = load_items(request, image) && is_loaded;
     vote_bytes += request.cost.commit_bytes;
   }
   for (const auto* commit : context_.state.get_speculative_commits().get_commits()) {

@@ -4,12 +4,13 @@
 
 #include "base/data_map.h"
 #include "base/errors.h"
+#include "base/read_pointers.h"
 
 namespace minitx {
 namespace {
 
-constexpr auto kItemKindNames =
-    std::to_array<std::string_view>({"compare", "read", "write", "add", "maximize", "allocate"});
+constexpr auto kItemKindNames = std::to_array<std::string_view>(
+    {"compare", "read", "write", "add", "maximize", "allocate", "indirect read"});
 
 }  // namespace
 
@@ -51,6 +52,54 @@ Status ItemValidator::validate_item(const Minitransaction::Item& item, uint64_t 
     }
     allocated_bit_count_ += item.operand;
   }
+  return {};
+}
+
+Status IndirectReadValidator::validate_item(const Minitransaction::Item& item, ByteView data) {
+  const size_t item_index = item_count_++;
+  const auto reject = [&](std::string_view problem, const std::string& values) {
+    return make_error(StatusCode::kInvalidArgument, "{}: item_index={} {}", problem, item_index,
+                      values);
+  };
+  if (item_index == 0) node_id_ = item.node_id;
+  if (item.node_id != node_id_) {
+    return reject("a minitransaction with an indirect read item must have one node",
+                  fmt::format("node_id={} first_node_id={}", item.node_id, node_id_));
+  }
+  if (is_modification(item.kind) || is_data_map_read(item)) {
+    return reject("a minitransaction with an indirect read item may only read and compare bytes",
+                  fmt::format("kind={}", kItemKindNames[static_cast<size_t>(item.kind)]));
+  }
+  if (item.kind == ItemKind::kIndirectRead) {
+    if (++indirect_read_count_ > kMaxIndirectReadCount) {
+      return reject("too many indirect read items",
+                    fmt::format("max_indirect_read_count={}", kMaxIndirectReadCount));
+    }
+    if (item.operand == 0 || item.operand > kMaxReadPointerCount ||
+        data.size() != item.operand * sizeof(ReadPointer)) {
+      return reject("indirect read item has an invalid pointer count",
+                    fmt::format("pointer_count={} min_pointer_count=1 max_pointer_count={}",
+                                item.operand, kMaxReadPointerCount));
+    }
+    for (size_t index = 0; index < item.operand; ++index) {
+      const ReadPointer pointer = get_read_pointer(data, index);
+      const auto reject_pointer = [&](const std::string& values) {
+        return reject("indirect read item has an invalid pointer",
+                      fmt::format("pointer_index={} {}", index, values));
+      };
+      if (pointer.read_index >= read_lengths_.size()) {
+        return reject_pointer(fmt::format("read_index={} earlier_read_count={}", pointer.read_index,
+                                          read_lengths_.size()));
+      }
+      if (pointer.mask == 0) return reject_pointer("mask=0 min_mask=1");
+      if (pointer.data_offset + get_pointer_width(pointer) > read_lengths_[pointer.read_index]) {
+        return reject_pointer(fmt::format("data_offset={} width={} read_length={}",
+                                          pointer.data_offset, get_pointer_width(pointer),
+                                          read_lengths_[pointer.read_index]));
+      }
+    }
+  }
+  if (is_read(item.kind)) read_lengths_.push_back(static_cast<uint32_t>(item.length));
   return {};
 }
 

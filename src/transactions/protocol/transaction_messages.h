@@ -209,9 +209,11 @@ struct Reply {
   // For a vote or a commit of an update with several participants: they cover the points of other
   // nodes that `vector` omits, but that the sender could still find in its log after a crash (S17).
   ProvenWatermarks watermarks;
+  // Bit i is set if indirect read item i was skipped, so that `data` has no bytes for it.
+  uint64_t skipped_reads = 0;
   MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, persistence_proof, position_proof,
                         vector, votes, data, failed_positions, refusal_code, reservation_queues,
-                        latest_start_time, failure_epoch, watermarks)
+                        latest_start_time, failure_epoch, watermarks, skipped_reads)
 };
 
 // Returns whether `reply` is a vote or a commit of an update with several participants.

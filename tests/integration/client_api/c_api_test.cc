@@ -75,6 +75,22 @@ TEST_F(CApiTest, EveryItemKindApplies) {
   EXPECT_EQ(minitx_result_get_allocation(result.get(), 1, &bit_count), nullptr);
 }
 
+TEST_F(CApiTest, IndirectReadFollowsAPointerOrIsSkipped) {
+  minitx_transaction_write(transaction_, 1, kOffset, "\0\x12..xy", nullptr, 6);
+  ASSERT_TRUE(minitx_result_is_committed(execute().get()));
+  const minitx_read_pointer_t pointer = {0, 1, 0x0f, kOffset, 2};
+  const minitx_read_pointer_t null_pointer = {0, 0, 0xff, kOffset, 2};
+  minitx_transaction_read(transaction_, 1, kOffset, 2);
+  minitx_transaction_read_indirect(transaction_, 1, &null_pointer, 1, 2);
+  minitx_transaction_read_indirect(transaction_, 1, &pointer, 1, 2);
+  const Result result = execute();
+  size_t length = 1;
+  ASSERT_NE(minitx_result_get_read(result.get(), 1, &length), nullptr);
+  EXPECT_EQ(length, 0);
+  const char* data = minitx_result_get_read(result.get(), 2, &length);
+  EXPECT_EQ(std::string(data, length), "xy");
+}
+
 TEST_F(CApiTest, FailuresNameTheirItems) {
   minitx_transaction_compare(transaction_, 0, kOffset, "", nullptr, 1);
   minitx_transaction_compare(transaction_, 0, kOffset, "x", nullptr, 1);

@@ -247,7 +247,7 @@ bool Executor::acquire_resources(Request& request) {
                 is_temporary ? Status(StatusCode::kUnavailable, status.message()) : status);
     return false;
   }
-  if (!load_items(request.prepare, context_.state.get_image()) || !status.ok() ||
+  if (!load_items(request, context_.state.get_image()) || !status.ok() ||
       awaits_early_results(request) || !context_.budget.announce_run(request.cost)) {
     enter_stage(request, Request::Stage::kAwaitingResource);
     resource_waiters_.insert(request.priority);
@@ -362,9 +362,12 @@ void Executor::read_items(Request& request) {
   const Prepare& prepare = request.prepare;
   read_parts_.clear();
   data_map_.clear();
+  Image& image = context_.state.get_image();
+  for (const auto [offset, length] : request.indirect_reads.get_ranges()) {
+    if (length > 0) read_parts_.push_back(image.read(offset, length));
+  }
   for (const PrepareItem& item : prepare.items) {
-    if (item.kind != ItemKind::kRead) continue;
-    Image& image = context_.state.get_image();
+    if (item.kind != ItemKind::kRead || request.cost.has_indirect_read) continue;
     const bool reads_map = is_data_map_read(item);
     if (reads_map && data_map_.empty()) data_map_ = build_data_map(image, requests_);
     const ByteView data = reads_map ? ByteView(data_map_).substr(0, item.length)

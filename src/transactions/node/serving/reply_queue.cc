@@ -36,6 +36,7 @@ std::unique_ptr<Reply> ReplyQueue::create_reply(const AttemptId& attempt_id, Ver
   reply->failed_positions.clear();
   reply->data.clear();
   reply->failure_epoch = 0;
+  reply->skipped_reads = 0;
   return reply;
 }
 
@@ -68,6 +69,7 @@ void ReplyQueue::send_commit(Request& request, std::vector<VoteSummary> votes,
   std::unique_ptr<Reply> reply = create_reply(request.get_id(), Verdict::kCommitted);
   reply->votes = std::move(votes);
   reply->vector = request.vector;
+  reply->skipped_reads = request.indirect_reads.get_skipped_reads();
   if (!request.reads.empty()) reply->data.swap(request.reads);
   send_reply(request.token, std::move(reply), condition, data_parts);
 }

@@ -105,13 +105,14 @@ void fill_vote_reply(const Request& vote, NodeId node_id, bool include_reads, Re
   if (include_reads) reply.data = vote.reads;
 }
 
-bool load_items(const Prepare& prepare, Image& image) {
+bool load_items(Request& request, Image& image) {
   bool is_loaded = true;
-  for (const PrepareItem& item : prepare.items) {
-    if (is_data_map_read(item)) continue;
+  for (const PrepareItem& item : request.prepare.items) {
+    if (is_data_map_read(item) || item.kind == ItemKind::kIndirectRead) continue;
     is_loaded = image.load_range(item.offset, item.length) && is_loaded;
   }
-  return is_loaded;
+  return is_loaded && (!request.cost.has_indirect_read ||
+                       request.indirect_reads.resolve_items(request.prepare, image));
 }
 
 Access get_item_access(const PrepareItem& item) {
@@ -124,9 +125,12 @@ Access get_item_access(const PrepareItem& item) {
 void collect_accesses(Request& request) {
   request.accesses.clear();
   request.access_masks.clear();
-  visit_accesses(request, [&](const Access& access, const PrepareItem&) {
-    request.accesses.push_back(access);
+  visit_accesses(request, [&](const Access& access, const PrepareItem& item) {
+    if (!request.cost.has_indirect_read || !is_read(item.kind)) request.accesses.push_back(access);
   });
+  for (const auto [offset, length] : request.indirect_reads.get_ranges()) {
+    if (length > 0) request.accesses.push_back({offset, length, AccessMode::kRead});
+  }
   merge_accesses(request.accesses, request.access_masks);
 }
 

@@ -6,6 +6,7 @@
 #include "node/locking/access_merging.h"
 #include "node/locking/lock_table.h"
 #include "node/node_state.h"
+#include "node/serving/indirect_reads.h"
 #include "node/serving/work_budget.h"
 #include "node/state/page_populator.h"
 
@@ -45,6 +46,7 @@ struct Request : LockOwner {
   // The awaited points in kAwaitingPoints; otherwise the dependencies.
   DependencyVector vector;
   std::vector<uint64_t> allocations;
+  IndirectReads indirect_reads;
   Bytes reads;
 
   // For kVoted. A read-only vote has LSN 0.
@@ -61,8 +63,9 @@ void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request&
 // Sets the vector and the vote summary of `reply`, and its data if `include_reads`.
 void fill_vote_reply(const Request& vote, NodeId node_id, bool include_reads, Reply& reply);
 
-// Starts loading every range of `prepare`, and returns whether all are accessible.
-bool load_items(const Prepare& prepare, Image& image);
+// Starts loading every range of `request`, and returns whether all are accessible. Resolves its
+// indirect reads.
+bool load_items(Request& request, Image& image);
 
 // For an allocate item, returns a write of its whole range.
 Access get_item_access(const PrepareItem& item);

@@ -4,6 +4,7 @@
 
 #include "node/serving/request.h"
 #include "node/state/vote_writes.h"
+#include "protocol/item_validation.h"
 
 namespace minitx {
 namespace {
@@ -44,8 +45,9 @@ RequestCost compute_request_cost(const Prepare& prepare, size_t encoded_bytes) {
     } else if (item.kind == ItemKind::kWrite) {
       ++write_count;
       if (!item.mask.empty() || item.length < kMinOmittedBytes) repeated_bytes += item.length;
-    } else if (item.kind == ItemKind::kRead) {
+    } else if (is_read(item.kind)) {
       cost.read_bytes += item.length;
+      cost.has_indirect_read |= item.kind == ItemKind::kIndirectRead;
     } else if (item.kind == ItemKind::kAllocate) {
       cost.allocated_bit_count += item.operand;
     } else {

@@ -29,6 +29,7 @@ struct RequestCost {
   bool is_bulk = false;
   // It has so many items that a PagePopulator takes its page faults.
   bool is_scattered = false;
+  bool has_indirect_read = false;
 };
 
 // Precondition: `prepare`, whose encoding has `encoded_bytes`, has passed validate_prepare.

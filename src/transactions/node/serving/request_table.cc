@@ -19,6 +19,7 @@ Request& RequestTable::start_request() {
   request.populator.reset();
   request.message.clear();
   request.allocations.clear();
+  request.indirect_reads.clear_ranges();
   request.reads.clear();
   request.vote_lsn = 0;
   request.is_sealed = false;

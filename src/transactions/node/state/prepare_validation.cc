@@ -26,11 +26,22 @@ bool has_valid_reservation(const Prepare& prepare, uint64_t node_bytes) {
 }
 
 bool has_valid_layout(const PrepareItem& item, bool is_update) {
+  if (item.kind == ItemKind::kIndirectRead) return item.offset == 0 && item.mask.empty();
   const bool has_data = item.kind == ItemKind::kCompare || item.kind == ItemKind::kWrite;
   const bool is_integer = item.kind == ItemKind::kAdd || item.kind == ItemKind::kMaximize;
   return item.data.size() == (has_data ? item.length : 0) && (has_data || item.mask.empty()) &&
          (!is_integer || item.length == sizeof(uint64_t)) &&
          (is_update || !is_modification(item.kind));
+}
+
+bool has_valid_indirect_reads(const Prepare& prepare) {
+  IndirectReadValidator validator;
+  return !prepare.is_update && prepare.participants.size() == 1 &&
+         std::ranges::all_of(prepare.items, [&](const PrepareItem& item) {
+           return validator
+               .validate_item({item.kind, 0, item.offset, item.length, item.operand}, item.data)
+               .ok();
+         });
 }
 
 bool is_valid_substitution(const Substitution& substitution, const Prepare& prepare) {
@@ -59,6 +70,7 @@ Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uin
   bool is_well_formed = has_valid_participants(prepare, node_id, token, durability) &&
                         has_valid_reservation(prepare, node_bytes);
   ItemValidator validator;
+  bool has_indirect_read = false;
   for (const PrepareItem& item : prepare.items) {
     MINITX_RETURN_IF_ERROR(validator.validate_item({.kind = item.kind,
                                                     .node_id = node_id,
@@ -68,7 +80,9 @@ Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uin
                                                     .mask_length = item.mask.size()},
                                                    node_bytes));
     is_well_formed = is_well_formed && has_valid_layout(item, prepare.is_update);
+    has_indirect_read |= item.kind == ItemKind::kIndirectRead;
   }
+  is_well_formed = is_well_formed && (!has_indirect_read || has_valid_indirect_reads(prepare));
   for (const Substitution& substitution : prepare.substitutions) {
     is_well_formed = is_well_formed && is_valid_substitution(substitution, prepare);
   }
