@@ -6,6 +6,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "minitx/fs/file_system.h"
@@ -72,8 +73,24 @@ struct CheckReport {
 
 using CheckProgressCallback = std::function<void(uint64_t checked_bytes, uint64_t total_bytes)>;
 
+// Has constructors because g++ 12 destroys the members of a temporary aggregate twice in a co_await
+// expression.
+struct CheckOptions {
+  static constexpr size_t kDefaultSortBufferBytes = size_t{16} << 20;
+
+  CheckOptions() = default;
+  CheckOptions(std::string directory, size_t buffer_bytes = kDefaultSortBufferBytes)
+      : temporary_directory(std::move(directory)), sort_buffer_bytes(buffer_bytes) {}
+
+  // For the records that do not fit in memory: about 150 bytes per file and 32 per block. Empty
+  // means $TMPDIR, or else /var/tmp.
+  std::string temporary_directory;
+  // The memory of each of the few sorts that run at a time.
+  size_t sort_buffer_bytes = kDefaultSortBufferBytes;
+};
+
 // Reads all metadata. The report is exact only if no client updates the file system meanwhile.
-Task<CheckReport> check_file_system(FileSystem& file_system,
-                                    CheckProgressCallback on_progress = {});
+Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallback on_progress = {},
+                                    CheckOptions options = {});
 
 }  // namespace minitx::fs

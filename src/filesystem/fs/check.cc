@@ -9,56 +9,59 @@
 namespace minitx::fs {
 namespace {
 
-constexpr size_t kGroupsPerScan = 8;
-constexpr size_t kMaxRunningScanCount = 16;
+constexpr size_t kGroupsPerScan = 2;
+constexpr size_t kMaxRunningScanCount = 8;
 
 // What the entries say about one inode.
-struct NameCounts {
-  uint32_t name_count = 0;
-  uint32_t subdirectory_count = 0;
+struct Names {
+  uint64_t count = 0;
   // A directory that names the inode.
   Address directory = 0;
-  // The start of the first ancestor walk that reached the inode.
-  Address walk_start = 0;
-  bool is_root = false;
 };
-using NameCountMap = absl::flat_hash_map<Address, NameCounts>;
 
-NameCountMap count_names(Scan& scan) {
-  NameCountMap name_counts;
-  name_counts.reserve(scan.inodes.size());
-  for (const EntrySummary& entry : scan.entries) {
-    const auto target = scan.inodes.find(get_inode_address(entry.target));
-    if (target == scan.inodes.end() || target->second.generation != entry.target.generation) {
-      scan.report_problem(
-          ProblemKind::kDanglingEntry, "directory_number={} names inode_number={} generation={:#x}",
-          entry.directory / sizeof(Inode), entry.target.number, entry.target.generation);
-      continue;
-    }
-    NameCounts& target_counts = name_counts[target->first];
-    ++target_counts.name_count;
-    target_counts.directory = entry.directory;
-    if (entry.target.get_type() == S_IFDIR) ++name_counts[entry.directory].subdirectory_count;
+void report_dangling_entry(Scan& scan, const EntrySummary& entry) {
+  if (entry.directory == 0) {
+    return scan.report_problem(ProblemKind::kDanglingEntry, "the superblock names inode_number={}",
+                               entry.target.number);
   }
-  return name_counts;
+  scan.report_problem(
+      ProblemKind::kDanglingEntry, "directory_number={} names inode_number={} generation={:#x}",
+      entry.directory / sizeof(Inode), entry.target.number, entry.target.generation);
 }
 
-void check_inode(Scan& scan, Address address, const InodeSummary& inode, const NameCounts& found) {
-  const InodeId id = make_inode_id(address, inode.generation);
-  uint64_t expected_link_count = found.name_count;
+// Consumes the entries that name `inode`, and reports those of lower numbers, which have no inode.
+Names count_names(Scan& scan, const InodeSummary& inode) {
+  const uint64_t number = inode.address / sizeof(Inode);
+  Names names;
+  while (const auto entry = scan.entries.pop_record_if(
+             [&](const EntrySummary& next) { return next.target.number <= number; })) {
+    if (entry->target.number != number || entry->target.generation != inode.generation) {
+      report_dangling_entry(scan, *entry);
+      continue;
+    }
+    ++names.count;
+    // The root is its own parent.
+    names.directory = entry->directory == 0 ? inode.address : entry->directory;
+  }
+  return names;
+}
+
+void check_inode(Scan& scan, const InodeSummary& inode, const Names& names) {
+  const InodeId id = make_inode_id(inode.address, inode.generation);
+  uint64_t expected_link_count = names.count;
   if ((inode.generation & kUnlinkedFlag) != 0) {
     scan.report.unlinked_inodes.push_back(id);
-  } else if (found.name_count == 0) {
+  } else if (names.count == 0) {
     return scan.report_problem(ProblemKind::kOrphan, "inode_number={} link_count={}", id.number,
                                inode.link_count);
   } else if (id.get_type() == S_IFDIR) {
     ++scan.report.directory_count;
-    expected_link_count = 2 + found.subdirectory_count;
-    if (found.name_count > 1 || found.directory != inode.parent) {
+    expected_link_count = uint64_t{2} + inode.subdirectory_count;
+    if (names.count > 1 || names.directory != inode.parent) {
       scan.report_problem(ProblemKind::kParentMismatch,
                           "directory_number={} parent_number={} expected={} name_count={}",
-                          id.number, inode.parent / sizeof(Inode), found.directory / sizeof(Inode),
-                          found.name_count);
+                          id.number, inode.parent / sizeof(Inode), names.directory / sizeof(Inode),
+                          names.count);
     }
   }
   if (inode.link_count != expected_link_count) {
@@ -68,57 +71,56 @@ void check_inode(Scan& scan, Address address, const InodeSummary& inode, const N
   }
 }
 
-// Follows the naming directories upward from `start`, until a root, an orphan or a visited one.
-void check_ancestors(Scan& scan, Address start, NameCountMap& name_counts) {
-  for (auto current = name_counts.find(start);
-       current != name_counts.end() && !current->second.is_root;
-       current = name_counts.find(current->second.directory)) {
-    if (current->second.walk_start == start) {
-      scan.report_problem(ProblemKind::kCycle, "directory_number={} is its own ancestor",
-                          current->first / sizeof(Inode));
+// Joins the inodes with the entries and the references that point to them.
+void check_inodes(Scan& scan, InodeId root, const Superblock& superblock) {
+  const InodeId pool_directory = superblock.pool_directory;
+  scan.report.inode_count = scan.inodes.get_record_count();
+  scan.report.entry_count = scan.entries.get_record_count();
+  scan.entries.add_record({.target = root});
+  if (pool_directory != InodeId()) scan.entries.add_record({.target = pool_directory});
+  ExternalSorter<AncestorPath> paths(scan.sort_context);
+  while (const auto inode = scan.inodes.pop_record()) {
+    const InodeId id = make_inode_id(inode->address, inode->generation);
+    const Names names = count_names(scan, *inode);
+    check_inode(scan, *inode, names);
+    check_references(scan, *inode, superblock);
+    if (id.get_type() == S_IFDIR && names.count > 0 && id.number != root.number &&
+        id != pool_directory) {
+      paths.add_record({inode->address, names.directory, names.directory});
     }
-    if (current->second.walk_start != 0) return;
-    current->second.walk_start = start;
   }
+  while (const auto entry = scan.entries.pop_record()) report_dangling_entry(scan, *entry);
+  while (const auto record = scan.references.pop_record()) report_invalid_reference(scan, *record);
+  check_cycles(scan, std::move(paths));
 }
 
-// Counts the superblock as the name of `root_id`, and ends each walk of the ancestors there.
-void add_root(Scan& scan, InodeId root_id, NameCountMap& name_counts) {
-  const Address root = get_inode_address(root_id);
-  if (!scan.inodes.contains(root) || scan.inodes[root].generation != root_id.generation) {
-    scan.report_problem(ProblemKind::kDanglingEntry, "the superblock names inode_number={}",
-                        root_id.number);
-  }
-  NameCounts& counts = name_counts[root];
-  ++counts.name_count;
-  counts.directory = root;
-  counts.is_root = true;
-}
-
-void check_tree(Scan& scan, InodeId root_id, InodeId pool_directory) {
-  scan.report.inode_count = scan.inodes.size();
-  scan.report.entry_count = scan.entries.size();
-  NameCountMap name_counts = count_names(scan);
-  add_root(scan, root_id, name_counts);
-  if (pool_directory != InodeId()) add_root(scan, pool_directory, name_counts);
-  for (const auto& [address, inode] : scan.inodes) {
-    check_inode(scan, address, inode, name_counts[address]);
-    if (make_inode_id(address, inode.generation).get_type() == S_IFDIR) {
-      check_ancestors(scan, address, name_counts);
+// Consumes the uses of one word.
+void check_bitmap_word(Scan& scan, const TableLayout& layout, Address word_address) {
+  uint64_t marked_mask = 0;
+  uint64_t used_mask = 0;
+  while (const auto use = scan.bitmap_uses.pop_record_if(
+             [&](const BitmapUse& next) { return next.bits.word_address == word_address; })) {
+    if (!use->is_marked && (used_mask & use->bits.mask) != 0) {
+      const Address address = layout.get_unit_address(use->bits);
+      scan.report_problem(ProblemKind::kSharedSpace,
+                          "inode_number={} points to a {} that is in use: node_id={} offset={}",
+                          use->owner_number, layout.name, get_node_id(address),
+                          get_offset(address));
     }
+    (use->is_marked ? marked_mask : used_mask) |= use->bits.mask;
+  }
+  for (uint64_t mask = marked_mask ^ used_mask; mask != 0; mask &= mask - 1) {
+    const Address address = layout.get_unit_address({word_address, mask});
+    const bool is_marked = (marked_mask & mask & -mask) != 0;
+    scan.report_problem(is_marked ? ProblemKind::kLeakedSpace : ProblemKind::kUnmarkedSpace,
+                        "{} at node_id={} offset={}", layout.name, get_node_id(address),
+                        get_offset(address));
   }
 }
 
 void check_bitmaps(Scan& scan, const Geometry& geometry) {
-  for (const auto& [word_address, word] : scan.bitmap_words) {
-    const TableLayout& layout = geometry[word.table];
-    for (uint64_t mask = word.marked_mask ^ word.used_mask; mask != 0; mask &= mask - 1) {
-      const Address address = layout.get_unit_address({word_address, mask});
-      const bool is_marked = (word.marked_mask & mask & -mask) != 0;
-      scan.report_problem(is_marked ? ProblemKind::kLeakedSpace : ProblemKind::kUnmarkedSpace,
-                          "{} at node_id={} offset={}", layout.name, get_node_id(address),
-                          get_offset(address));
-    }
+  while (const BitmapUse* use = scan.bitmap_uses.peek_record()) {
+    check_bitmap_word(scan, geometry[use->table], use->bits.word_address);
   }
 }
 
@@ -171,14 +173,18 @@ std::string_view get_problem_name(ProblemKind kind) {
   return kNames[static_cast<size_t>(kind)];
 }
 
-Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallback on_progress) {
+Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallback on_progress,
+                                    CheckOptions options) {
   Volume& volume = file_system.get_volume();
   const auto resume_sweeper = volume.state.pause_sweeper();
   const Superblock superblock = co_await read_superblock(volume.durable_channel);
   volume.channel.refresh_membership();
   co_await volume.groups.load();
   const std::vector<Address> groups = volume.groups.list_groups();
-  Scan scan;
+  if (options.temporary_directory.empty()) {
+    options.temporary_directory = get_default_temporary_directory();
+  }
+  Scan scan{{options.temporary_directory, options.sort_buffer_bytes}};
   uint64_t started_group_count = 0;
   const std::function<Task<>(std::span<const Address>)> scan_slice = [&](auto slice) {
     if (on_progress) on_progress(started_group_count * kGroupBytes, groups.size() * kGroupBytes);
@@ -186,10 +192,10 @@ Task<CheckReport> check_file_system(FileSystem& file_system, CheckProgressCallba
     return scan_groups(volume, slice, scan);
   };
   co_await visit_groups(groups, scan_slice);
-  check_tree(scan, volume.root, superblock.pool_directory);
-  co_await check_pools(volume, scan);
-  check_references(scan, superblock);
   check_bitmaps(scan, volume.geometry);
+  co_await check_pools(volume, scan);
+  check_inodes(scan, volume.root, superblock);
+  if (!scan.sort_context.status.ok()) co_return Error{EIO, scan.sort_context.status.message()};
   std::stable_sort(
       scan.report.problems.begin(), scan.report.problems.end(),
       [](const Problem& left, const Problem& right) { return left.kind < right.kind; });

@@ -12,7 +12,7 @@ constexpr size_t kNodesPerPass = 512;
 
 // A node of an extent tree that is still to be read.
 struct PendingNode {
-  ScannedExternalFile* owner;
+  ScannedInode* owner;
   ExtentEntry entry;
   uint64_t max_end_offset;
 };
@@ -21,7 +21,7 @@ class ExtentScanner {
  public:
   ExtentScanner(Volume& volume, Scan& scan) : volume_(volume), scan_(scan) {}
 
-  void add_entries(ScannedExternalFile& owner, const std::vector<ExtentEntry>& entries,
+  void add_entries(ScannedInode& owner, const std::vector<ExtentEntry>& entries,
                    uint64_t max_end_offset) {
     const ExtentRoot root = get_extent_root(owner.inode);
     if (!are_valid_entries(volume_, entries, root.geometry) ||
@@ -34,7 +34,7 @@ class ExtentScanner {
         const BlockRun run = get_block_run(entry, root.geometry);
         owner.found_pool_block_count += run.block_count;
         ++scan_.report.extent_count;
-        scan_.pool_uses.push_back({root.pool, root.geometry, run, owner.id.number});
+        scan_.pool_uses.add_record({root.pool, root.geometry, run, owner.id.number});
         continue;
       }
       ++owner.found_block_count;
@@ -73,7 +73,7 @@ class ExtentScanner {
     add_entries(*pending.owner, entries, pending.max_end_offset);
   }
 
-  void report_invalid_tree(const ScannedExternalFile& owner, std::string_view reason) {
+  void report_invalid_tree(const ScannedInode& owner, std::string_view reason) {
     scan_.report_problem(ProblemKind::kInvalidExtent, "inode_number={}: {}", owner.id.number,
                          reason);
   }
@@ -104,26 +104,25 @@ PoolBitmap collect_uses(Scan& scan, const Pool& pool, const BitmapLocation& loca
   const PoolGeometry geometry = make_pool_geometry(pool.size, pool.block_bytes);
   const auto end_key = std::tuple(pool.id.inode.number, (location.index + 1) * kBlocksPerBitmap);
   PoolBitmap expected;
-  while (!scan.pool_uses.empty() && scan.pool_uses.back().get_sort_key() < end_key) {
-    const PoolUse use = scan.pool_uses.back();
-    scan.pool_uses.pop_back();
-    const bool matches_pool = use.is_allocation()
-                                  ? use.pool.inode.number == pool.id.inode.number
-                                  : use.pool == pool.id && use.run.bitmap == location.bitmap &&
-                                        use.run.summary == location.summary &&
-                                        view_bytes(use.geometry) == view_bytes(geometry);
-    if (!matches_pool || !is_valid_run(use.run, geometry)) {
-      report_invalid_use(scan, use);
+  while (const auto use = scan.pool_uses.pop_record_if(
+             [&](const PoolUse& next) { return next.get_sort_key() < end_key; })) {
+    const bool matches_pool = use->is_allocation()
+                                  ? use->pool.inode.number == pool.id.inode.number
+                                  : use->pool == pool.id && use->run.bitmap == location.bitmap &&
+                                        use->run.summary == location.summary &&
+                                        view_bytes(use->geometry) == view_bytes(geometry);
+    if (!matches_pool || !is_valid_run(use->run, geometry)) {
+      report_invalid_use(scan, *use);
       continue;
     }
-    const uint64_t first_bit = use.run.first_block % kBlocksPerBitmap;
-    const uint64_t end_bit = first_bit + use.run.block_count;
+    const uint64_t first_bit = use->run.first_block % kBlocksPerBitmap;
+    const uint64_t end_bit = first_bit + use->run.block_count;
     if (find_bit(expected, first_bit, end_bit, true) != end_bit) {
       scan.report_problem(ProblemKind::kSharedSpace,
                           "inode_number={} has blocks that are in use: pool=\"{}\" pool_offset={}",
-                          use.owner_number, pool.name, use.run.first_block * pool.block_bytes);
+                          use->owner_number, pool.name, use->run.first_block * pool.block_bytes);
     }
-    set_bits(expected, first_bit, use.run.block_count);
+    set_bits(expected, first_bit, use->run.block_count);
   }
   return expected;
 }
@@ -209,43 +208,38 @@ Task<> check_each_pool(Volume& volume, Scan& scan) {
   std::vector<Pool> pools = co_await read_pools(volume);
   scan.report.pool_count = pools.size();
   std::ranges::sort(pools, {}, [](const Pool& pool) { return pool.id.inode.number; });
-  // collect_uses consumes these from the back.
-  std::ranges::sort(scan.pool_uses, std::greater(), &PoolUse::get_sort_key);
   for (const Pool& pool : pools) {
     if (auto error = check_pool_size(pool.size, pool.block_bytes)) co_return *error;
     co_await check_pool(volume, scan, pool);
   }
-  for (const PoolUse& use : scan.pool_uses) report_invalid_use(scan, use);
+  while (const auto use = scan.pool_uses.pop_record()) report_invalid_use(scan, *use);
   co_return kDone;
 }
 
 }  // namespace
 
-Task<> scan_extent_trees(Volume& volume, std::vector<ScannedExternalFile>& files, Scan& scan) {
+Task<> scan_extent_trees(Volume& volume, std::vector<ScannedInode>& inodes, Scan& scan) {
   ExtentScanner scanner(volume, scan);
-  for (ScannedExternalFile& owner : files) {
+  for (ScannedInode& owner : inodes) {
+    if (!owner.id.is_external()) continue;
     scanner.add_entries(owner, list_used_entries(get_extent_root(owner.inode).entries),
                         owner.inode.size);
   }
   while (scanner.has_pending_nodes()) co_await scanner.read_pending_nodes();
-  for (const ScannedExternalFile& owner : files) {
+  for (const ScannedInode& owner : inodes) {
     const uint64_t used_count = get_extent_root(owner.inode).used_count;
-    if (used_count == owner.found_pool_block_count &&
-        owner.inode.block_count == owner.found_block_count)
-      continue;
-    scan.report_problem(
-        ProblemKind::kBlockCountMismatch,
-        "inode_number={} pool_block_count={} expected={} block_count={} expected={}",
-        owner.id.number, used_count, owner.found_pool_block_count, owner.inode.block_count,
-        owner.found_block_count);
+    if (!owner.id.is_external() || used_count == owner.found_pool_block_count) continue;
+    scan.report_problem(ProblemKind::kBlockCountMismatch,
+                        "inode_number={} pool_block_count={} expected={}", owner.id.number,
+                        used_count, owner.found_pool_block_count);
   }
   co_return kDone;
 }
 
 void add_allocation(Scan& scan, const AllocationRecord& record) {
   ++scan.report.unpublished_extent_count;
-  scan.pool_uses.push_back({.pool = {make_inode_id(record.pool, 0)},
-                            .run = {0, 0, record.first_block, record.block_count}});
+  scan.pool_uses.add_record({.pool = {make_inode_id(record.pool, 0)},
+                             .run = {0, 0, record.first_block, record.block_count}});
 }
 
 Task<> check_pools(Volume& volume, Scan& scan) {

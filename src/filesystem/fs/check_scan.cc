@@ -1,6 +1,5 @@
 #include "fs/check_scan.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <xxhash.h>
 
@@ -16,27 +15,7 @@
 namespace minitx::fs {
 namespace {
 
-constexpr size_t kBlocksPerPass = 2048;
-
-struct OverflowBlock {
-  Address address = 0;
-  uint64_t used_mask = 0;  // The cells that slots point to.
-};
-
-struct ScannedInode {
-  InodeId id;
-  Inode inode;
-  uint64_t found_block_count = 0;
-  uint64_t found_entry_count = 0;
-  bool has_data_beyond_size = false;
-  absl::flat_hash_set<uint64_t> directory_block_indexes;
-  absl::flat_hash_map<uint64_t, OverflowBlock> overflow_blocks;  // By block index.
-  // By block index, and only if the inode has the tree that a gap map needs.
-  absl::flat_hash_map<uint64_t, Address> data_blocks;
-
-  // An unlinked directory is empty, and may have lost some of its blocks.
-  bool has_entries() const { return id.get_type() == S_IFDIR && !inode.is_unlinked(); }
-};
+constexpr size_t kBlocksPerPass = 512;
 
 // A block that is still to be read.
 struct PendingBlock {
@@ -94,9 +73,13 @@ class GroupScanner {
     co_await check_overflow_bitmaps();
     while (!last_file_blocks_.empty()) co_await read_last_file_blocks();
     while (!gap_blocks_.empty()) co_await read_gap_blocks();
-    for (const ScannedInode& inode : inodes_) check_counts(inode);
+    co_await scan_extent_trees(volume_, inodes_, scan_);
     co_await scan_xattrs(volume_, xattr_owners_, scan_);
-    co_return co_await scan_extent_trees(volume_, external_files_, scan_);
+    for (const ScannedInode& inode : inodes_) {
+      check_counts(inode);
+      add_summary(inode);
+    }
+    co_return kDone;
   }
 
  private:
@@ -108,9 +91,7 @@ class GroupScanner {
         const auto mask = parse_bytes<uint64_t>(header.substr(layout.bitmap_offset), index);
         if (mask == 0) continue;
         const Address word_address = group + layout.bitmap_offset + index * sizeof(uint64_t);
-        BitmapWord& word = scan_.bitmap_words[word_address];
-        word.table = table;
-        word.marked_mask = mask;
+        scan_.bitmap_uses.add_record({{word_address, mask}, 0, table, true});
         if (table == Table::kInodes) add_ranges(layout, {word_address, mask}, inode_ranges_);
         if (table == Table::kStates) {
           add_ranges(layout, {word_address, mask & layout.get_valid_mask(index)}, state_ranges_);
@@ -136,15 +117,25 @@ class GroupScanner {
         const auto record = parse_bytes<Reference>(ByteView(contents[index]).substr(offset));
         // The comparison of the bitmaps reports a marked record that is free.
         if (record.kind == StateKind::kFree) continue;
-        mark_used(volume_, scan_, Table::kStates, state_ranges_[index].address + offset, 1, {});
-        if (record.kind == StateKind::kAllocation) {
-          add_allocation(scan_, std::bit_cast<AllocationRecord>(record));
-        } else {
-          scan_.state_records[state_ranges_[index].address + offset] = record;
-        }
+        add_state_record({state_ranges_[index].address + offset, record});
       }
     }
     co_return kDone;
+  }
+
+  void add_state_record(const StoredReference& stored) {
+    mark_used(volume_, scan_, Table::kStates, stored.address, 1, {});
+    // A client record is a valid Reference only up to its kind.
+    const Reference& record = stored.reference;
+    if (record.kind == StateKind::kClient && record.client.address == stored.address) {
+      ++scan_.report.client_count;
+    } else if (record.is_hold() || record.is_lock()) {
+      scan_.references.add_record({stored});
+    } else if (record.kind == StateKind::kAllocation) {
+      add_allocation(scan_, std::bit_cast<AllocationRecord>(record));
+    } else {
+      report_invalid_reference(scan_, stored);
+    }
   }
 
   Task<> read_inodes() {
@@ -169,15 +160,13 @@ class GroupScanner {
       return scan_.report_problem(ProblemKind::kInvalidInode, "inode_number={} type={:#o}",
                                   id.number, id.get_type());
     }
-    scan_.inodes[address] = {inode.generation,      inode.link_count, inode.parent,
-                             inode.reference_count, inode.first_lock, inode.get_execution_count()};
     if (const uint32_t xattr_index = get_xattr_index(id, inode); xattr_index != 0)
       xattr_owners_.push_back({id, xattr_index});
-    if (id.is_external()) return external_files_.push_back({id, inode});
     inodes_.push_back({id, inode});
   }
 
   void add_inode_pointers(ScannedInode& owner) {
+    if (owner.id.is_external()) return;
     if (owner.id.get_type() == S_IFLNK && owner.inode.size <= sizeof(owner.inode.pointers)) return;
     for (size_t index = 0; index < owner.inode.pointers.size(); ++index) {
       add_pointer(owner, owner.inode.pointers[index], get_subtree(index));
@@ -192,6 +181,8 @@ class GroupScanner {
     const bool is_file_data = is_file_leaf && subtree.first_index < kFirstGapMapIndex;
     const Address address = is_file_data ? pointer & ~kUnwrittenFlag : pointer;
     if (!mark_used(volume_, scan_, Table::kBlocks, address, 1, owner.id)) return;
+    // Pointer blocks that point to themselves would otherwise be read millions of times.
+    if (!is_file_data && !followed_blocks_.insert(address).second) return;
     if (is_file_data && has_data(pointer) && owner.inode.pointers.back() != 0)
       owner.data_blocks[subtree.first_index] = address;
     if (subtree.depth > 0) {
@@ -354,7 +345,7 @@ class GroupScanner {
 
   void add_record(const PendingRecord& pending, ByteView bytes,
                   absl::flat_hash_set<std::string_view>& names) {
-    const ScannedInode& directory = *pending.block->owner;
+    ScannedInode& directory = *pending.block->owner;
     const uint64_t block_index = pending.block->subtree.first_index;
     const std::optional<Record> record = decode_record(bytes);
     const uint64_t hash = record ? hash_name(directory.id, record->name) : 0;
@@ -366,7 +357,22 @@ class GroupScanner {
           "malformed, misplaced or duplicate: directory_number={} block_index={} slot_index={}",
           directory.id.number, block_index, pending.slot_index);
     }
-    if (record) scan_.entries.push_back({get_inode_address(directory.id), record->inode});
+    if (!record) return;
+    scan_.entries.add_record({get_inode_address(directory.id), record->inode});
+    if (record->inode.get_type() == S_IFDIR) ++directory.found_subdirectory_count;
+  }
+
+  void add_summary(const ScannedInode& scanned) {
+    const Inode& inode = scanned.inode;
+    scan_.inodes.add_record(
+        {.address = get_inode_address(scanned.id),
+         .generation = scanned.id.generation | (inode.generation & kUnlinkedFlag),
+         .parent = inode.parent,
+         .link_count = inode.link_count,
+         .subdirectory_count = scanned.found_subdirectory_count,
+         .reference_count = inode.reference_count,
+         .first_lock = inode.first_lock,
+         .execution_count = inode.get_execution_count()});
   }
 
   void check_counts(const ScannedInode& scanned) {
@@ -402,6 +408,7 @@ class GroupScanner {
   std::vector<PendingBlock> directory_blocks_;
   std::vector<PendingBlock> last_file_blocks_;
   std::vector<PendingBlock> gap_blocks_;
+  absl::flat_hash_set<Address> followed_blocks_;
 };
 
 }  // namespace
@@ -415,17 +422,8 @@ bool mark_used(Volume& volume, Scan& scan, Table table, Address address, size_t 
         "inode_number={} points to no {}: address={:#x}", owner.number, layout.name, address);
     return false;
   }
-  const BitmapBits bits = layout.get_bits(address, count);
-  BitmapWord& word = scan.bitmap_words[bits.word_address];
-  const bool is_shared = (word.used_mask & bits.mask) != 0;
-  word.table = table;
-  word.used_mask |= bits.mask;
-  if (is_shared) {
-    scan.report_problem(ProblemKind::kSharedSpace,
-                        "inode_number={} points to a {} that is in use: node_id={} offset={}",
-                        owner.number, layout.name, get_node_id(address), get_offset(address));
-  }
-  return !is_shared;
+  scan.bitmap_uses.add_record({layout.get_bits(address, count), owner.number, table, false});
+  return true;
 }
 
 uint64_t hash_header(Address group, ByteView header) {

@@ -1,42 +1,52 @@
-// The first half of check_file_system: reads all metadata into memory, and reports the problems
-// that are visible inside one inode or directory.
+// The first half of check_file_system: reads all metadata, reports the problems that are visible
+// inside one inode or directory, and sorts the records that the second half joins by address.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
-#include <vector>
+#include <tuple>
 
 #include "fs/errors.h"
+#include "fs/external_sorter.h"
 #include "fs/volume.h"
 #include "minitx/fs/check.h"
 
 namespace minitx::fs {
 
-struct InodeSummary {
-  uint64_t generation = 0;  // With kUnlinkedFlag.
-  uint64_t link_count = 0;
-  Address parent = 0;
-  uint32_t reference_count = 0;
-  LockIndex first_lock = 0;
-  int32_t execution_count = 0;
+struct OverflowBlock {
+  Address address = 0;
+  uint64_t used_mask = 0;  // The cells that slots point to.
 };
 
-struct EntrySummary {
-  Address directory = 0;
-  InodeId target;
-};
-
-struct BitmapWord {
-  Table table = Table::kInodes;
-  uint64_t marked_mask = 0;
-  uint64_t used_mask = 0;
-};
-
-struct ScannedExternalFile {
+struct ScannedInode {
   InodeId id;
   Inode inode;
   uint64_t found_block_count = 0;
   uint64_t found_pool_block_count = 0;
+  uint64_t found_entry_count = 0;
+  uint32_t found_subdirectory_count = 0;
+  bool has_data_beyond_size = false;
+  absl::flat_hash_set<uint64_t> directory_block_indexes;
+  absl::flat_hash_map<uint64_t, OverflowBlock> overflow_blocks;  // By block index.
+  // By block index, and only if the inode has the tree that a gap map needs.
+  absl::flat_hash_map<uint64_t, Address> data_blocks;
+
+  // An unlinked directory is empty, and may have lost some of its blocks.
+  bool has_entries() const { return id.get_type() == S_IFDIR && !inode.is_unlinked(); }
+};
+
+struct InodeSummary {
+  Address get_sort_key() const { return address; }
+
+  Address address = 0;
+  uint64_t generation = 0;  // With kUnlinkedFlag.
+  Address parent = 0;
+  uint32_t link_count = 0;
+  uint32_t subdirectory_count = 0;  // Among its entries.
+  uint32_t reference_count = 0;
+  LockIndex first_lock = 0;
+  int32_t execution_count = 0;
 };
 
 struct XattrOwner {
@@ -44,18 +54,50 @@ struct XattrOwner {
   uint32_t xattr_index = 0;
 };
 
-// The blocks of one extent or allocation. An allocation has only the pool's inode number and the
-// position of the run.
+struct EntrySummary {
+  auto get_sort_key() const { return std::tuple(target.number, directory); }
+
+  Address directory = 0;  // 0 for the superblock, which names the root.
+  InodeId target;
+};
+
+// A hold or a lock.
+struct ReferenceSummary : StoredReference {
+  auto get_sort_key() const { return std::tuple(reference.inode, address); }
+};
+
+// Bits that are set in a bitmap word, or whose units one owner uses.
+struct BitmapUse {
+  auto get_sort_key() const { return std::tuple(bits.word_address, owner_number); }
+
+  BitmapBits bits;
+  uint64_t owner_number = 0;
+  Table table = Table::kInodes;
+  bool is_marked = false;
+};
+
+// Pool blocks that an extent or an allocation has.
 struct PoolUse {
+  auto get_sort_key() const { return std::tuple(pool.inode.number, run.first_block); }
+  // An allocation has only the number of its pool, and its blocks without their bitmap.
+  bool is_allocation() const { return owner_number == 0; }
+
   PoolId pool;
   PoolGeometry geometry;
   BlockRun run;
   uint64_t owner_number = 0;
-
-  bool is_allocation() const { return owner_number == 0; }
-  auto get_sort_key() const { return std::tuple(pool.inode.number, run.first_block); }
 };
 
+// The directories above `directory`, up to `ancestor`.
+struct AncestorPath {
+  Address get_sort_key() const { return directory; }
+
+  Address directory = 0;
+  Address ancestor = 0;
+  Address lowest_ancestor = 0;
+};
+
+// Holds nothing in memory that grows with the file system.
 struct Scan {
   template <typename... Arguments>
   void report_problem(ProblemKind kind, fmt::format_string<Arguments...> format,
@@ -64,33 +106,37 @@ struct Scan {
     report.problems.push_back({kind, fmt::format(format, std::forward<Arguments>(arguments)...)});
   }
 
+  SortContext sort_context;
   CheckReport report;
-  absl::flat_hash_map<Address, InodeSummary> inodes;
-  std::vector<EntrySummary> entries;
-  // A client record is valid only up to its kind.
-  absl::flat_hash_map<Address, Reference> state_records;
-  // By address: the bitmap words that have a bit set or a unit in use.
-  absl::flat_hash_map<Address, BitmapWord> bitmap_words;
-  std::vector<PoolUse> pool_uses;
+  ExternalSorter<InodeSummary> inodes{sort_context};
+  ExternalSorter<EntrySummary> entries{sort_context};
+  ExternalSorter<ReferenceSummary> references{sort_context};
+  ExternalSorter<BitmapUse> bitmap_uses{sort_context};
+  ExternalSorter<PoolUse> pool_uses{sort_context};
   // The sum of hash_header over all groups.
   uint64_t header_checksum = 0;
 };
 
-// Returns false if the units are invalid or already in use.
-bool mark_used(Volume& volume, Scan& scan, Table table, Address address, size_t count,
-               InodeId owner);
 // Covers only the bitmaps.
 uint64_t hash_header(Address group, ByteView header);
 
 // Adds the bitmaps and inodes of `groups`, and everything that those inodes point to.
 Task<> scan_groups(Volume& volume, std::span<const Address> groups, Scan& scan);
-// Compares the state records of a complete scan with its inodes.
-void check_references(Scan& scan, const Superblock& superblock);
-
+// The parts of scan_groups. mark_used returns false if the units are invalid.
+bool mark_used(Volume& volume, Scan& scan, Table table, Address address, size_t count,
+               InodeId owner);
+Task<> scan_extent_trees(Volume& volume, std::vector<ScannedInode>& inodes, Scan& scan);
 Task<> scan_xattrs(Volume& volume, const std::vector<XattrOwner>& inodes, Scan& scan);
-Task<> scan_extent_trees(Volume& volume, std::vector<ScannedExternalFile>& files, Scan& scan);
 void add_allocation(Scan& scan, const AllocationRecord& record);
-// Compares the bitmaps of all pools with the extents and allocations of a complete scan.
+
+// The second half.
+
+// Compares the bitmaps of each pool with its uses.
 Task<> check_pools(Volume& volume, Scan& scan);
+void report_invalid_reference(Scan& scan, const StoredReference& record);
+// Consumes the references to `inode`, and reports those to lower addresses, which have no inode.
+void check_references(Scan& scan, const InodeSummary& inode, const Superblock& superblock);
+// `paths` leads from each named directory but the root to the directory that names it.
+void check_cycles(Scan& scan, ExternalSorter<AncestorPath> paths);
 
 }  // namespace minitx::fs
