@@ -87,6 +87,7 @@ class TaskGroup {
   void erase_finished_tasks() {
     absl::erase_if(tasks_, [](const auto& entry) { return entry.second->is_finished(); });
   }
+  bool is_empty() const { return tasks_.empty(); }
   void clear() { tasks_.clear(); }
 
  private:
@@ -95,7 +96,7 @@ class TaskGroup {
 
 // Keys of ClientState::tasks. The task for a client record has that client's nonce, which is
 // larger, and that for an inode has its generation.
-enum TaskKey : uint64_t { kSweeperTask, kRepairTask, kShutdownTask };
+enum TaskKey : uint64_t { kSweeperTask, kRepairTask, kShutdownTask, kExpirySweepTask };
 inline constexpr uint64_t kMinNonce = 4;
 
 struct ClientState {
@@ -141,6 +142,7 @@ struct ClientState {
   uint64_t contended_generation = 0;
 
   bool needs_repair = false;
+  bool needs_expiry_sweep = false;
   uint32_t sweeper_pause_count = 0;
 
   // By generation. Key 0 of `hold_mutex` serializes the registration.

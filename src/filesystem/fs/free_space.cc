@@ -111,6 +111,12 @@ void FreeSpace::add_candidate_bits(Table table, BitmapBits bits) {
   candidates.push_back(bits);
 }
 
+void FreeSpace::add_random_unit(Table table, Address group) {
+  const TableLayout& layout = geometry_[table];
+  const uint64_t offset = layout.table_offset + random_() % layout.unit_count * layout.unit_bytes;
+  add_candidate_bits(table, layout.get_bits(group + offset));
+}
+
 void FreeSpace::handle_wrong_guess(Table table, BitmapBits bits) {
   const NodeId node_id = get_node_id(bits.word_address);
   get_pool(table, node_id).allows_blind_guess = false;

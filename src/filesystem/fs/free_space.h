@@ -35,6 +35,8 @@ class FreeSpace {
   uint64_t get_ended_count(Table table) const { return ended_counts_[static_cast<size_t>(table)]; }
   // Adds bits that were freed, or taken and not used.
   void add_candidate_bits(Table table, BitmapBits bits);
+  // Makes a random unit of `group` the next guess on its node.
+  void add_random_unit(Table table, Address group);
   // Reports that `bits` from take() were not clear.
   void handle_wrong_guess(Table table, BitmapBits bits);
 

@@ -108,7 +108,7 @@ Task<> send_heartbeats(Volume& volume, ClientId id) {
 Task<ClientId> create_client_record(Transaction& transaction, NodeId node_id) {
   Volume& volume = transaction.get_volume();
   transaction.omit_fence();
-  const Address address = co_await claim_state_record(transaction, node_id);
+  const Address address = co_await claim_watched_record(transaction, node_id);
   const ClientRecord record = {.id = {volume.random() | kMinNonce, address},
                                .timeout_ns = volume.options.client_timeout.count()};
   transaction.write_uncached(address, view_bytes(record));
@@ -167,7 +167,7 @@ Task<> expire_client(Volume& volume, ClientRecord record) {
   }
   Channel& channel = volume.durable_channel;
   const TransactionResult result = co_await channel.execute(items, channel.make_deadline());
-  if (result.committed) request_repair(volume);
+  if (result.committed) request_expiry_sweep(volume);
   co_return kDone;
 }
 

@@ -10,6 +10,8 @@
 namespace minitx::fs {
 namespace {
 
+constexpr uint32_t kMaxWatchedGuessCount = 12;
+
 void expect_reference_count(Transaction& transaction, InodeId id, const Inode& inode) {
   transaction.expect(MINITX_INODE_FIELD(id, reference_count), view_bytes(inode.reference_count));
 }
@@ -120,6 +122,18 @@ Task<Address> claim_state_record(Transaction& transaction, NodeId node_id) {
       volume.channel.get_group_count(node_id) * volume.geometry[Table::kStates].unit_count);
 }
 
+Task<Address> claim_watched_record(Transaction& transaction, NodeId node_id) {
+  Volume& volume = transaction.get_volume();
+  if (volume.groups.has_new_groups(node_id))
+    co_await volume.groups.adopt_groups(node_id, transaction.get_deadline());
+  if (volume.groups.get_group_count(node_id) > kWatchedGroupCount &&
+      transaction.get_history().lost_claim_count < kMaxWatchedGuessCount) {
+    volume.free_space.add_random_unit(
+        Table::kStates, get_group_address(node_id, volume.random() % kWatchedGroupCount));
+  }
+  co_return co_await claim_state_record(transaction, node_id);
+}
+
 void free_state_record(Transaction& transaction, Address address) {
   transaction.write_uncached(address, view_bytes(Reference()));
   transaction.evict_on_commit(address);
@@ -165,7 +179,8 @@ Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client,
   Volume& volume = transaction.get_volume();
   // This precedes the wait, during which `client` can expire.
   const uint64_t epoch = volume.state.hold_epoch;
-  const Address address = co_await claim_state_record(transaction, get_node_id(inode));
+  const auto claim_record = client == ClientId() ? claim_watched_record : claim_state_record;
+  const Address address = co_await claim_record(transaction, get_node_id(inode));
   Token token = make_token(volume);
   const Reference reference = {
       .client = client, .kind = kind, .token = token.get_value(), .inode = inode};

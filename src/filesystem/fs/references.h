@@ -11,6 +11,8 @@ inline constexpr size_t kMaxLocksPerInode = 4096;
 
 // Fails with ENFILE if the node has no free record.
 Task<Address> claim_state_record(Transaction& transaction, NodeId node_id);
+// Like claim_state_record, and prefers the node's first kWatchedGroupCount groups.
+Task<Address> claim_watched_record(Transaction& transaction, NodeId node_id);
 void free_state_record(Transaction& transaction, Address address);
 Token make_token(Volume& volume);
 

@@ -16,6 +16,9 @@ namespace minitx::fs {
 constexpr Address get_fence_address(NodeId node_id) { return get_group_address(node_id, 0) + 256; }
 // The client that searches for abandoned references keeps changing this word.
 inline constexpr Address kSweeperHeartbeatAddress = kSuperblockAddress + 128;
+// The sweeper reads this many of each node's first groups every few seconds. Client records and
+// holds without a client go there if they can, and are valid anywhere.
+inline constexpr uint64_t kWatchedGroupCount = 32;
 
 // Never reused. All zeros means no client.
 struct ClientId {

@@ -20,7 +20,10 @@ constexpr int kTakeoverStepCount = 5;
 constexpr int kPassiveTakeoverStepCount = 100;
 // All checks go to node 0. Larger clusters have more clients, so each of them checks less often.
 constexpr uint32_t kNodeCountPerTakeoverInterval = 16;
+// Exceeds the interval of a client's heartbeats, so that a live client needs no watcher.
+constexpr int kStepsPerWatchedScan = 3;
 constexpr size_t kGroupsPerSlice = 16;
+constexpr size_t kGroupsPerExpirySlice = 128;
 constexpr size_t kGroupsPerVisit = 512;
 // A step ends once it has read this many bitmaps, state records and inodes.
 constexpr size_t kMaxStepReadCount = 2048;
@@ -37,6 +40,11 @@ struct Cycle {
   // The clients that this cycle has started to watch.
   std::vector<ClientId> clients;
 };
+
+// The nonces of clients whose records have been read and exist.
+using LiveClients = absl::flat_hash_set<uint64_t>;
+// ClientRecord::heartbeat_count by nonce.
+using HeartbeatCounts = absl::flat_hash_map<uint64_t, uint64_t>;
 
 struct Unit {
   Address address;
@@ -84,10 +92,9 @@ Task<> ignore_inode_errors(Task<> task) {
   co_return kDone;
 }
 
-Task<> sweep_references(Volume& volume, const std::vector<Address>& groups, Cycle& cycle) {
+Task<> sweep_references(Volume& volume, const std::vector<Address>& groups, Cycle& cycle,
+                        LiveClients& live_clients) {
   const std::vector<Unit> units = co_await read_used_units(volume, Table::kStates, groups, cycle);
-  // By nonce, to read each record once.
-  absl::flat_hash_set<uint64_t> live_clients;
   for (const Unit& unit : units) {
     const auto reference = parse_bytes<Reference>(unit.bytes);
     if (reference.kind == StateKind::kClient) {
@@ -141,6 +148,15 @@ Task<Cycle> begin_cycle(Volume& volume) {
   co_return cycle;
 }
 
+// Returns a cycle over the node's first groups.
+Cycle make_node_cycle(const Volume& volume, NodeId node_id, uint64_t max_group_count = UINT64_MAX) {
+  Cycle cycle;
+  const uint64_t group_count = std::min(volume.groups.get_group_count(node_id), max_group_count);
+  for (uint64_t index = 0; index < group_count; ++index)
+    cycle.remaining_groups.push_back(get_group_address(node_id, index));
+  return cycle;
+}
+
 std::vector<Address> take_slice(Cycle& cycle, size_t max_count = kGroupsPerSlice) {
   std::vector<Address>& remaining = cycle.remaining_groups;
   const auto begin = remaining.end() - std::min(remaining.size(), max_count);
@@ -154,7 +170,8 @@ Task<> sweep_next_slice(Volume& volume, Cycle& cycle) {
   const bool is_migrating = std::exchange(cycle.is_migrating, false);
   if (is_migrating) co_await sweep_inodes(volume, groups, cycle);
   cycle.is_migrating = is_migrating;
-  co_await sweep_references(volume, groups, cycle);
+  LiveClients live_clients;
+  co_await sweep_references(volume, groups, cycle, live_clients);
   if (cycle.remaining_groups.empty() && is_migrating) co_await finish_migration(volume);
   co_return kDone;
 }
@@ -165,9 +182,78 @@ Task<Cycle> sweep_all_groups(Volume& volume) {
   co_return cycle;
 }
 
-// Sweeps a part of `cycle`, unless the sweeper's heartbeat differs from `heartbeat`. Updates
-// `heartbeat`, and returns whether this client is the sweeper.
-Task<bool> run_sweeper_step(Volume& volume, Bytes& heartbeat, Cycle& cycle) {
+// Adds the node to `pending_node_ids` if the sweep fails.
+Task<> sweep_node(Volume& volume, NodeId node_id, std::shared_ptr<LiveClients> live_clients,
+                  absl::flat_hash_set<NodeId>& pending_node_ids) {
+  for (Cycle cycle = make_node_cycle(volume, node_id); !cycle.remaining_groups.empty();) {
+    const std::vector<Address> groups = take_slice(cycle, kGroupsPerExpirySlice);
+    const Result<> swept =
+        co_await sweep_references(volume, groups, cycle, *live_clients).capture();
+    if (swept.ok()) continue;
+    pending_node_ids.insert(node_id);
+    break;
+  }
+  co_return kDone;
+}
+
+// Each node has a task of its own, so that an unavailable one delays no other.
+Task<> run_expiry_sweeps(Volume& volume) {
+  absl::flat_hash_set<NodeId> pending_node_ids;
+  TaskGroup tasks;
+  while (volume.state.needs_expiry_sweep || !pending_node_ids.empty() || !tasks.is_empty()) {
+    if (std::exchange(volume.state.needs_expiry_sweep, false)) {
+      // After a failure, the sweeper's cycle covers the groups that this client does not know.
+      (void)co_await volume.groups.refresh_groups().capture();
+      for (const NodeId node_id : volume.groups.list_nodes()) pending_node_ids.insert(node_id);
+    }
+    const auto live_clients = std::make_shared<LiveClients>();
+    for (const NodeId node_id : std::exchange(pending_node_ids, {})) {
+      if (tasks.is_running(node_id)) pending_node_ids.insert(node_id);
+      tasks.start(node_id, sweep_node(volume, node_id, live_clients, pending_node_ids));
+    }
+    co_await volume.durable_channel.sleep_for(volume.options.client_timeout / kStepsPerTimeout);
+    tasks.erase_finished_tasks();
+  }
+  co_return kDone;
+}
+
+// Watches each client in the node's watched groups, unless it has sent a heartbeat since the
+// previous scan, and finishes the removals there. Replaces `heartbeat_counts`.
+Task<> scan_watched_groups(Volume& volume, NodeId node_id, HeartbeatCounts& heartbeat_counts) {
+  Cycle cycle = make_node_cycle(volume, node_id, kWatchedGroupCount);
+  const std::vector<Unit> units =
+      co_await read_used_units(volume, Table::kStates, cycle.remaining_groups, cycle);
+  const HeartbeatCounts previous_counts = std::exchange(heartbeat_counts, {});
+  for (const Unit& unit : units) {
+    const auto record = parse_bytes<ClientRecord>(unit.bytes);
+    if (record.kind != StateKind::kClient) continue;
+    heartbeat_counts[record.id.nonce] = record.heartbeat_count;
+    const auto previous = previous_counts.find(record.id.nonce);
+    if (previous == previous_counts.end() || previous->second == record.heartbeat_count)
+      watch_client(volume, record.id);
+  }
+  for (const Unit& unit : units) {
+    const StoredReference stored = {unit.address, parse_bytes<Reference>(unit.bytes)};
+    if (stored.reference.is_hold() && stored.reference.client == ClientId())
+      co_await ignore_inode_errors(release_reference(volume, stored));
+  }
+  co_return kDone;
+}
+
+Task<> advance_cycle(Volume& volume, Cycle& cycle) {
+  // The scans of the watched groups must reach an added node before the next cycle.
+  co_await volume.groups.refresh_groups();
+  if (cycle.remaining_groups.empty()) cycle = co_await begin_cycle(volume);
+  cycle.read_count = 0;
+  while (!cycle.remaining_groups.empty() && cycle.read_count < kMaxStepReadCount) {
+    co_await sweep_next_slice(volume, cycle);
+  }
+  co_return kDone;
+}
+
+// Replaces the sweeper's heartbeat, unless it differs from `heartbeat`. Updates `heartbeat`, and
+// returns whether this client is the sweeper.
+Task<bool> replace_sweeper_heartbeat(Volume& volume, Bytes& heartbeat) {
   const Bytes next_heartbeat(view_bytes(volume.random()));
   Minitransaction items;
   items.compare(0, kSweeperHeartbeatAddress, heartbeat)
@@ -175,13 +261,7 @@ Task<bool> run_sweeper_step(Volume& volume, Bytes& heartbeat, Cycle& cycle) {
   Channel& channel = volume.durable_channel;
   const TransactionResult result = co_await channel.execute(items, channel.make_deadline());
   heartbeat = result.committed ? next_heartbeat : result.failed_compares[0].actual;
-  if (!result.committed) co_return false;
-  if (cycle.remaining_groups.empty()) cycle = co_await begin_cycle(volume);
-  cycle.read_count = 0;
-  while (!cycle.remaining_groups.empty() && cycle.read_count < kMaxStepReadCount) {
-    co_await sweep_next_slice(volume, cycle);
-  }
-  co_return true;
+  co_return result.committed;
 }
 
 int get_takeover_step_count(const Volume& volume) {
@@ -192,13 +272,25 @@ int get_takeover_step_count(const Volume& volume) {
 
 Task<> run_sweeper(Volume& volume, Bytes heartbeat) {
   Cycle cycle;
+  absl::node_hash_map<NodeId, HeartbeatCounts> heartbeat_counts;
+  // The scans by node id, and the cycle. An unavailable node thus delays no other node's scan.
+  TaskGroup tasks;
+  constexpr uint64_t kCycleKey = kMaxNodeCount;
+  uint64_t step_index = 0;
   for (int step_count = kTakeoverStepCount;;) {
     co_await volume.durable_channel.sleep_for(volume.options.client_timeout / kStepsPerTimeout *
                                               step_count);
     volume.state.tasks.erase_finished_tasks();
+    tasks.erase_finished_tasks();
     if (volume.state.sweeper_pause_count > 0) continue;
-    const Result<bool> is_sweeper = co_await run_sweeper_step(volume, heartbeat, cycle).capture();
-    step_count = is_sweeper.ok() && *is_sweeper ? 1 : get_takeover_step_count(volume);
+    const Result<bool> replaced = co_await replace_sweeper_heartbeat(volume, heartbeat).capture();
+    const bool is_sweeper = replaced.ok() && *replaced;
+    step_count = is_sweeper ? 1 : get_takeover_step_count(volume);
+    if (!is_sweeper) continue;
+    tasks.start(kCycleKey, advance_cycle(volume, cycle));
+    if (step_index++ % kStepsPerWatchedScan != 0) continue;
+    for (NodeId node_id = 0; node_id < volume.channel.get_node_count(); ++node_id)
+      tasks.start(node_id, scan_watched_groups(volume, node_id, heartbeat_counts[node_id]));
   }
 }
 
@@ -269,9 +361,7 @@ Task<> wait_for_watcher(Volume& volume, ClientId client) {
 
 // Returns at most kMaxWatchedExecutionCount of the execution or write holds on `id`.
 Task<std::vector<StoredReference>> find_execution_holds(Volume& volume, InodeId id) {
-  Cycle cycle = {volume.groups.list_groups()};
-  std::erase_if(cycle.remaining_groups,
-                [id](Address group) { return get_node_id(group) != id.get_node_id(); });
+  Cycle cycle = make_node_cycle(volume, id.get_node_id());
   std::vector<StoredReference> holds;
   while (!cycle.remaining_groups.empty()) {
     const std::vector<Address> groups = take_slice(cycle);
@@ -346,6 +436,11 @@ Task<> start_sweeper(Volume& volume) {
 void request_repair(Volume& volume) {
   volume.state.needs_repair = true;
   volume.state.tasks.start(kRepairTask, run_repairs(volume));
+}
+
+void request_expiry_sweep(Volume& volume) {
+  volume.state.needs_expiry_sweep = true;
+  volume.state.tasks.start(kExpirySweepTask, run_expiry_sweeps(volume));
 }
 
 void start_execution_sweep(Volume& volume, InodeId id) {

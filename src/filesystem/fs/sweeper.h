@@ -1,6 +1,8 @@
 // Finds and releases what no running client uses.
 //
-// One client at a time is the sweeper, which reads all state records in a cycle, at a bounded rate.
+// One client at a time is the sweeper. Every few seconds it reads the first kWatchedGroupCount
+// groups of all nodes, to find dead clients. Whoever expires a client then reads all groups for its
+// references. The sweeper also reads all groups in a cycle at a bounded rate, which finds the rest.
 // Each step is safe for any number of clients, so a wrong takeover only repeats work.
 #pragma once
 
@@ -16,8 +18,11 @@ Task<> start_sweeper(Volume& volume);
 // Replaces this client's holds of earlier epochs and sweeps all groups, in the background and until
 // it succeeds.
 void request_repair(Volume& volume);
-// Releases the execution or write holds of dead clients on `id` in the background. In a large
-// cluster, the sweeper would need minutes to reach them.
+// Releases the abandoned references of all nodes in parallel, in the background and until it
+// succeeds.
+void request_expiry_sweep(Volume& volume);
+// Releases the execution or write holds of dead clients on `id` in the background. It needs
+// no sweeper.
 void start_execution_sweep(Volume& volume, InodeId id);
 // See FileSystem::reclaim_abandoned.
 Task<> sweep_and_expire(Volume& volume);
