@@ -90,6 +90,7 @@ FileSystem::~FileSystem() {
   run_and_wait([this](const std::function<void()>& notify) {
     volume_->state.hold_mutex.close();
     volume_->state.lock_mutex.close();
+    volume_->free_space.close();
     volume_->state.tasks.clear();
     volume_->durable_channel.close();
     volume_->channel.close();

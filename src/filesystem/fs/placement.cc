@@ -62,7 +62,7 @@ Task<NodeId> choose_node(Volume& volume, InodeId parent, uint32_t type,
 Task<NodeId> choose_serving_node(Volume& volume, NodeId default_id, Deadline deadline) {
   const Channel& channel = volume.channel;
   for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
-    const auto candidate_id = static_cast<NodeId>(volume.random() % channel.get_node_count());
+    const NodeId candidate_id = volume.free_space.draw_node();
     if (candidate_id == default_id) break;
     if (channel.get_group_count(candidate_id) == 0) continue;
     const bool is_serving = co_await check_candidate(volume, candidate_id, deadline);

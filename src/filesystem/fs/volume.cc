@@ -91,6 +91,7 @@ Task<> load_superblock(Volume& volume) {
   volume.root = make_inode_id(kSuperblockAddress + volume.geometry[Table::kInodes].table_offset,
                               superblock.root_generation);
   co_await volume.groups.load();
+  co_await volume.free_space.load_summary();
   if (superblock.version < kFormatVersion)
     co_await raise_format_version(volume.channel, superblock);
   co_return kDone;

@@ -28,7 +28,7 @@ struct Volume {
         channel(client, options, [this] { handle_rollback(*this); }),
         durable_channel(client, durable_options, [] {}),
         groups(channel),
-        free_space(channel, groups, geometry, random) {
+        free_space(channel, durable_channel, groups, geometry, random) {
     std::random_device device;
     std::seed_seq seed = {device(), device(), device(), device()};
     random.seed(seed);
