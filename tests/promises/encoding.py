@@ -8,6 +8,8 @@ from promises.records import Record
 
 # Odd registers are compared under a mask that excludes 8 bytes of arbitrary expected data.
 COMPARE_MASK = b"\xff" * layout.REGISTER_HEADER.size + bytes(8)
+# The bits of a version that a follow item uses as a pointer.
+POINTER_MASK = 3
 
 
 def write_bit(
@@ -37,9 +39,15 @@ def append_register_item(transaction: minitx.Minitransaction, item: Item, tag: i
 def build_transaction(session_id: int, sequence: int, items: list[Item]) -> minitx.Minitransaction:
     transaction = minitx.Minitransaction()
     slot_offset = layout.get_slot_offset(session_id)
-    for item in items:
+    for item_index, item in enumerate(items):
         node_id = item.node_id
         match item.kind:
+            case "follow":
+                length = layout.REGISTER_BYTES[item.key]
+                pointer = minitx.ReadPointer(
+                    item_index - 1, 0, POINTER_MASK, layout.REGISTER_OFFSETS[item.key], length
+                )
+                transaction.read_indirect(node_id, pointer, length)
             case "transfer":
                 transaction.add(node_id, layout.ACCOUNT_OFFSET, item.value)
                 transaction.add(node_id, layout.ACCOUNT_OFFSET + 8, 1)
@@ -73,12 +81,18 @@ def decode_result(items: list[Item], result: minitx.Result) -> Record:
     """Raises ValueError if the result does not have the shape of the request."""
     registers, accounts = [], []
     if result.committed:
-        read_items = [item for item in items if item.kind in ("read", "audit")]
+        read_items = [item for item in items if item.kind in ("read", "follow", "audit")]
+        pointer = 0
         for item, data in zip(read_items, result.reads, strict=True):
             if item.kind == "read":
                 registers.append([item.node_id, item.key, *layout.decode_register(data)])
-            else:
+            elif item.kind == "audit":
                 accounts.append([item.node_id, *layout.ACCOUNT.unpack(data)])
+            elif len(data) != (layout.REGISTER_BYTES[item.key] if pointer else 0):
+                raise ValueError(f"wrong indirect read: pointer={pointer} length={len(data)}")
+            elif pointer:
+                registers.append([item.node_id, item.key + pointer, *layout.decode_register(data)])
+            pointer = data[0] & POINTER_MASK if data else 0
     compare_items = [item for item in items if item.kind == "compare"]
     for failure in result.failed_compares:
         if result.committed:

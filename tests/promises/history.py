@@ -16,6 +16,8 @@ class Item(NamedTuple):
 
     kind      key           value
     read      register
+    follow    register      (reads register key + v, where v is the version that the previous item
+                            read, modulo 4; reads nothing if v is 0)
     compare   register      expected version (`tag` is the expected tag)
     replace   register      new version; always paired with a compare
     write     register      (increments the version with an add item)
@@ -34,7 +36,7 @@ class Item(NamedTuple):
     tag: int = 0
 
 
-OBSERVING_KINDS = ("read", "compare", "audit")
+OBSERVING_KINDS = ("read", "follow", "compare", "audit")
 
 
 def get_modified_nodes(items: Iterable[Item]) -> list[int]:

@@ -45,8 +45,8 @@ class Workload:
         generate = self._random.choices(
             [self._generate_read, self._generate_compare_and_replace, self._generate_swap,
              self._generate_blind_write, self._generate_transfer, self._generate_audit,
-             self._generate_allocate_or_free],
-            [18, 32, 14, 8, 12, 4, 12],
+             self._generate_allocate_or_free, self._generate_indirect_read],
+            [18, 32, 14, 8, 12, 4, 12, 8],
         )[0]
         return generate()
 
@@ -80,6 +80,13 @@ class Workload:
     def _generate_read(self) -> list[Item]:
         self._last_addresses = self._choose_addresses()
         return [Item("read", *address) for address in self._last_addresses]
+
+    def _generate_indirect_read(self) -> list[Item]:
+        """Follows a chain through registers 0 to 6, which are busy and have the same size."""
+        node_id = self._choose_node()
+        return [Item("read", node_id, self._random.randrange(7))] + [
+            Item("follow", node_id, self._random.randrange(4)) for _ in range(2)
+        ]
 
     def _generate_compare_and_replace(self) -> list[Item]:
         if not self._last_addresses or self._random.random() < 0.3:

@@ -158,6 +158,7 @@ void ClientSession::record_result(Operation& operation, TransactionResult result
   operation.is_durable = operation.result->durable;
   trace_operation("result", operation);
   if (code == StatusCode::kOk) {
+    resolve_indirect_read(operation);
     state_.report_violation(check_result_shape(state_.layout, operation));
     if (state_.violation.ok()) record_acknowledgment(operation);
   } else if (code != StatusCode::kAborted && code != StatusCode::kRollback) {

@@ -35,7 +35,7 @@ struct Access {
   // kCompare: one value per register.
   std::vector<uint32_t> expected_values;
   // kAdd: the delta, plus or minus a power of two. kMaximize: the value. kAllocate: the bit count.
-  // kFree: the operation that allocated the bit.
+  // kFree: the operation that allocated the bit. kRead: 0, or see resolve_indirect_read.
   uint64_t operand = 0;
 };
 

@@ -10,6 +10,7 @@ namespace {
 constexpr uint32_t kMaxAllocateAccessCount = 2;
 constexpr uint32_t kMaxBitsPerAllocation = kReceiptResultCount / kMaxAllocateAccessCount;
 constexpr uint32_t kMaxCellsPerAccess = 4;
+constexpr uint64_t kNarrowRegisterPairBytes = 3;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ void OperationGenerator::generate_operation(Operation& operation, bool is_reader
       }
     }
   }
+  if (is_read_only && !is_multi_node && operation.id % 2 == 0) make_last_read_indirect(operation);
   operation.result_node_id = is_multi_node ? draw_node_id() : first_node_id;
   assign_receipts(operation);
   if (random_.draw_chance(mix_.early_probability)) operation.options.ack = Acknowledgment::kEarly;
@@ -45,7 +47,7 @@ void OperationGenerator::generate_retry(Operation& operation, const Operation& f
     if (access.kind == AccessKind::kCompare) {
       operation.accesses.push_back(make_compare(access.range));
     } else if (is_register_region(access.range.region)) {
-      operation.accesses.push_back(access);
+      operation.accesses.push_back({access.kind, access.range});
     }
   }
   assign_receipts(operation);
@@ -65,12 +67,20 @@ void generate_final_read(const Layout& layout, uint32_t node_count, Operation& o
 
 Minitransaction OperationGenerator::build_minitransaction(const Operation& operation) {
   Minitransaction transaction;
+  uint32_t read_count = 0;
   for (const Access& access : operation.accesses) {
     const NodeId node_id = access.range.node_id;
     const uint64_t offset = layout_.get_offset(access.range);
     switch (access.kind) {
       case AccessKind::kRead:
-        transaction.read(node_id, offset, layout_.get_length(access.range));
+        if (access.operand == 0) {
+          transaction.read(node_id, offset, layout_.get_length(access.range));
+        } else {
+          const ReadPointer pointer = {read_count - 1, 0, access.operand,
+                                       offset - kNarrowRegisterPairBytes, kNarrowRegisterPairBytes};
+          transaction.read_indirect(node_id, pointer, layout_.get_length(access.range));
+        }
+        ++read_count;
         break;
       case AccessKind::kCompare: {
         const MaskedBytes bytes = layout_.encode_registers(access.range, access.expected_values);
@@ -154,6 +164,17 @@ void OperationGenerator::append_access(Operation& operation, AccessKind kind, No
     access = {AccessKind::kRead, draw_read_range(node_id)};
   }
   operation.accesses.push_back(std::move(access));
+}
+
+void OperationGenerator::make_last_read_indirect(Operation& operation) const {
+  Access& read = operation.accesses.back();
+  if (read.kind != AccessKind::kRead) return;
+  const CellRange range = read.range;
+  const bool can_move =
+      range.region == RegionKind::kNarrowRegisters &&
+      range.first_cell + range.cell_count + 4 <= layout_.get_cell_count(range.region);
+  read.operand = can_move ? 3 : 1;
+  operation.accesses.insert(operation.accesses.end() - 1, {AccessKind::kRead, {range.node_id}});
 }
 
 void OperationGenerator::assign_receipts(Operation& operation) {
@@ -248,6 +269,20 @@ std::vector<ShownBytes> get_shown_bytes(const Operation& operation) {
     shown.push_back({compares[compare.index], compare.actual});
   }
   return shown;
+}
+
+void resolve_indirect_read(Operation& operation) {
+  Access& access = operation.accesses.back();
+  std::vector<Bytes>& reads = operation.result->reads;
+  if (access.kind != AccessKind::kRead || access.operand == 0 || reads.size() < 2) return;
+  const uint64_t value = decode_integer(reads[reads.size() - 2].substr(0, 1)) & access.operand;
+  if (value == 0) {
+    operation.accesses.pop_back();
+    if (reads.back().empty()) reads.pop_back();
+    return;
+  }
+  access.range.first_cell += 2 * (value - 1);
+  access.operand = 0;
 }
 
 std::vector<const Access*> find_accesses(const Operation& operation, AccessKind kind) {

@@ -37,6 +37,7 @@ class OperationGenerator {
 
  private:
   void append_access(Operation& operation, AccessKind kind, NodeId node_id);
+  void make_last_read_indirect(Operation& operation) const;
   void assign_receipts(Operation& operation);
   void append_write(Minitransaction& transaction, const CellRange& range, uint32_t value) const;
   void append_receipts(Minitransaction& transaction, const Operation& operation);
@@ -64,6 +65,11 @@ struct ShownBytes {
 
 // Precondition: operation.is_acknowledged(), and the result has the shape of its items.
 std::vector<ShownBytes> get_shown_bytes(const Operation& operation);
+
+// The last access of an operation may be an indirect read, whose operand masks a pointer in the
+// read before it. A value v moves its range by 2 * (v - 1) cells. This turns it into the plain read
+// that a committed result implies, or removes it if it was rightly skipped.
+void resolve_indirect_read(Operation& operation);
 
 // Returns the accesses of `kind`, in item order.
 std::vector<const Access*> find_accesses(const Operation& operation, AccessKind kind);
