@@ -16,6 +16,17 @@ Subtree Subtree::get_child(size_t child_index) const {
   return {first_index + child_index * (get_block_count() / kPointersPerBlock), depth - 1};
 }
 
+size_t Subtree::get_child_index(uint64_t block_index) const {
+  return std::min((block_index - first_index) / get_child(0).get_block_count(),
+                  kPointersPerBlock - 1);
+}
+
+size_t get_root_index(uint64_t block_index) {
+  size_t index = std::min<uint64_t>(block_index, kDirectPointerCount);
+  while (block_index >= get_subtree(index).get_end_index()) ++index;
+  return index;
+}
+
 Subtree get_subtree(size_t inode_pointer_index) {
   if (inode_pointer_index < kDirectPointerCount) return {inode_pointer_index, 0};
   const Subtree previous = get_subtree(inode_pointer_index - 1);
@@ -47,8 +58,7 @@ Address BlockMap::find_new_metadata_block(Field field) const {
 }
 
 Task<PointerRun> BlockMap::find_run(uint64_t first_index, uint64_t max_count, Access access) {
-  size_t index = std::min<uint64_t>(first_index, kDirectPointerCount);
-  while (first_index >= get_subtree(index).get_end_index()) ++index;
+  size_t index = get_root_index(first_index);
   Subtree subtree = get_subtree(index);
   // The array of pointers that the walk has reached. The inode's counts only its direct ones.
   Field array = MINITX_INODE_FIELD(id_, pointers);
@@ -83,8 +93,7 @@ Task<PointerRun> BlockMap::find_run(uint64_t first_index, uint64_t max_count, Ac
     }
     array = {block, 0};
     array_size = kPointersPerBlock;
-    index = std::min((first_index - subtree.first_index) / subtree.get_child(0).get_block_count(),
-                     kPointersPerBlock - 1);
+    index = subtree.get_child_index(first_index);
     subtree = subtree.get_child(index);
   }
 

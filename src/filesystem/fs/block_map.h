@@ -34,10 +34,14 @@ struct Subtree {
     return is_last_tree() ? kEndBlockIndex : first_index + get_block_count();
   }
   Subtree get_child(size_t child_index) const;
+  // Precondition: depth > 0, and the subtree has block `block_index`.
+  size_t get_child_index(uint64_t block_index) const;
 };
 static_assert(kPointersPerBlock == 1 << 9);
 
 Subtree get_subtree(size_t inode_pointer_index);
+// Returns the index of the pointer in an inode whose subtree has block `block_index`.
+size_t get_root_index(uint64_t block_index);
 
 // The pointers to consecutive blocks, which are adjacent in one object.
 struct PointerRun {

@@ -1,5 +1,6 @@
 #include "fs/cache.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace minitx::fs {
@@ -11,6 +12,32 @@ size_t get_charged_bytes(const Bytes& value) {
 }
 
 }  // namespace
+
+Cache::Pins::~Pins() {
+  previous_->next_ = next_;
+  next_->previous_ = previous_;
+}
+
+void Cache::Pins::add_key(Cache& cache, uint64_t key) {
+  if (keys_.empty()) {
+    previous_ = &cache.pin_list_;
+    next_ = std::exchange(previous_->next_, this);
+    next_->previous_ = this;
+  }
+  if (std::ranges::find(keys_, key) == keys_.end()) keys_.push_back(key);
+}
+
+void Cache::start_generation() {
+  pinned_key_count_ = 0;
+  for (const Pins* pins = pin_list_.next_; pins != &pin_list_; pins = pins->next_) {
+    for (const uint64_t key : pins->keys_) {
+      if (auto node = old_.extract(key)) young_.insert(std::move(node));
+    }
+    pinned_key_count_ += pins->keys_.size();
+  }
+  old_ = std::exchange(young_, {});
+  young_bytes_ = 0;
+}
 
 Bytes* Cache::find(uint64_t key) {
   if (auto entry = young_.find(key); entry != young_.end()) return &entry->second;
@@ -27,9 +54,9 @@ Bytes& Cache::insert(uint64_t key, Bytes&& moved_value) {
   // It may be the old value of `key`.
   Bytes value = std::move(moved_value);
   erase(key);
-  if (young_bytes_ + get_charged_bytes(value) > capacity_bytes_ / 2) {
-    old_ = std::exchange(young_, {});
-    young_bytes_ = 0;
+  if (young_bytes_ + get_charged_bytes(value) > capacity_bytes_ / 2 &&
+      young_.size() >= pinned_key_count_) {
+    start_generation();
   }
   young_bytes_ += get_charged_bytes(value);
   return young_.emplace(key, std::move(value)).first->second;

@@ -3,17 +3,13 @@
 #include <bit>
 
 #include "fs/directory_records.h"
+#include "fs/entry_search.h"
 
 namespace minitx::fs {
 namespace {
 
-using Window = std::array<Slot, kWindowSlotCount>;
 // Correcting a guess reveals one more slot per attempt, so later attempts read the window.
 constexpr uint32_t kMaxGuessingAttemptCount = 3;
-
-// A window is cached by hash, not by address: a split keeps each entry in the same slot of its new
-// block. No address has the high bit set.
-uint64_t get_window_key(uint64_t hash) { return hash | uint64_t{1} << 63; }
 
 Field get_slot_field(const Probe& probe, size_t index) {
   return Field{probe.window_address}.get_element(index);
@@ -40,18 +36,6 @@ void write_slot(Transaction& transaction, const Probe& probe, size_t index, Slot
                              view_bytes(kSlotEntryMask));
 }
 
-std::optional<Error> check_name(std::string_view name) {
-  if (name.size() > kMaxNameBytes) {
-    return make_errno(ENAMETOOLONG, "name too long: length={} limit={}", name.size(),
-                      kMaxNameBytes);
-  }
-  if (name.empty() || name == "." || name == ".." ||
-      name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
-    return make_errno(EINVAL, "invalid name: name=\"{}\"", name);
-  }
-  return std::nullopt;
-}
-
 // Returns the inode in the record of slot `index` if it has the probe's name. Sets
 // `probe.record_address`.
 Task<std::optional<InodeId>> match_record(Transaction& transaction, BlockMap& map, Probe& probe,
@@ -67,20 +51,102 @@ Task<std::optional<InodeId>> match_record(Transaction& transaction, BlockMap& ma
     co_return make_errno(EIO, "invalid directory slot: directory_number={} record_address={:#x}",
                          probe.directory.number, address);
   }
-  const auto match = [&](ByteView bytes) -> std::optional<InodeId> {
-    const std::optional<Record> record = decode_record(bytes);
-    return record && record->name == probe.name ? std::optional(record->inode) : std::nullopt;
-  };
   ByteView bytes;
   if (const Bytes* cached = transaction.find(address, slot.get_record_bytes())) bytes = *cached;
-  if (bytes.empty() || !match(bytes)) {
+  if (bytes.empty() || !match_record_name(bytes, probe.name)) {
     bytes = co_await transaction.fetch(address, slot.get_record_bytes());
   }
   transaction.expect({address}, bytes);
-  co_return match(bytes);
+  co_return match_record_name(bytes, probe.name);
+}
+
+enum class Requirement : uint8_t { kNone, kPresent, kAbsent };
+
+// Leaves the items of `transaction` alone.
+Task<SearchResult> search_before_update(Transaction& transaction, HashedName name,
+                                        size_t slot_index) {
+  Trace* trace = co_await TraceAwaiter();
+  if (trace != nullptr) ++trace->cache_miss_count;
+  AttemptHistory& history = transaction.get_history();
+  std::vector<DeferredCompare> deferred_compares = std::move(history.deferred_compares);
+  Transaction search(transaction.get_volume(), transaction.get_deadline(), history);
+  const SearchResult result =
+      co_await search_entry(search, name, slot_index, /*precedes_update=*/true);
+  history.deferred_compares = std::move(deferred_compares);
+  co_return result;
+}
+
+Task<Probe> run_probe(Transaction& transaction, InodeId directory, std::string_view name,
+                      Requirement requirement, bool may_search) {
+  if (const std::optional<Error> error = check_name(name)) co_return *error;
+  Probe probe = {directory, name, hash_name(directory, name)};
+  const bool is_guessing = transaction.get_attempt_index() < kMaxGuessingAttemptCount;
+  if (may_search && is_guessing && is_valid_directory_id(transaction, directory)) {
+    const HashedName hashed_name = {directory, name, probe.hash};
+    const CachedEntry entry = find_cached_entry(transaction, hashed_name);
+    const bool lacks_entry = entry.slot_index ? !entry.target && !entry.is_in_overflow_block
+                                              : requirement == Requirement::kPresent;
+    if (lacks_entry || find_cached_inode(transaction, directory) == nullptr) {
+      const SearchResult result =
+          co_await search_before_update(transaction, hashed_name, entry.slot_index.value_or(0));
+      if (requirement == Requirement::kPresent && result.is_conclusive && !result.target) {
+        co_return make_missing_entry_error(directory, name);
+      }
+    }
+  }
+  const Inode inode = co_await load_directory(transaction, directory);
+  BlockMap map(transaction, directory, inode);
+  const Partition partition = co_await find_partition(map, probe.hash);
+  probe.partition_index = partition.index;
+  probe.window_address = partition.block + get_home_slot(probe.hash) * sizeof(Slot);
+
+  Volume& volume = transaction.get_volume();
+  const uint64_t entry_limit = volume.options.split_entry_count;
+  if (inode.directory.entry_count >= entry_limit * inode.block_count) {
+    const size_t depth = co_await find_partition_depth(map, partition, BlockMap::Access::kPeek);
+    probe.is_directory_overloaded = inode.directory.entry_count >= entry_limit << depth;
+  }
+  const uint64_t key = get_window_key(probe.hash);
+  if (!is_guessing) {
+    Bytes bytes = co_await volume.channel.read(probe.window_address, sizeof(Window),
+                                               transaction.get_deadline());
+    probe.window = parse_bytes<Window>(transaction.store(key, std::move(bytes)));
+  } else if (const Bytes* cached = transaction.find(key, sizeof(Window))) {
+    probe.window = parse_bytes<Window>(*cached);
+  } else {
+    transaction.guess_zeros(key, sizeof(Window));
+  }
+
+  size_t probed_count = 0;
+  while (probed_count < kWindowSlotCount) {
+    const size_t index = probed_count++;
+    const Slot slot = probe.window[index];
+    if (slot.matches_hash(probe.hash, index)) {
+      probe.target = co_await match_record(transaction, map, probe, index);
+    }
+    if (probe.target) {
+      // Other entries of the window may come and go.
+      probe.slot_index = index;
+      transaction.expect_guess(key, get_slot_field(probe, index), view_bytes(slot),
+                               view_bytes(kSlotEntryMask));
+      if (requirement != Requirement::kAbsent) co_return probe;
+      co_return make_errno(EEXIST, "entry exists: directory_number={} name=\"{}\"",
+                           directory.number, name);
+    }
+    if (slot.pass_count == 0) break;
+  }
+  expect_slots(transaction, probe, probed_count);
+  probe.expected_slot_count = probed_count;
+  if (requirement == Requirement::kPresent) co_return make_missing_entry_error(directory, name);
+  co_return probe;
 }
 
 }  // namespace
+
+Error make_missing_entry_error(InodeId directory, std::string_view name) {
+  return make_errno(ENOENT, "no such entry: directory_number={} name=\"{}\"", directory.number,
+                    name);
+}
 
 Task<Partition> find_partition(BlockMap& map, uint64_t hash) {
   // Each set bit of the hash, from the lowest, leads to one split that may have happened.
@@ -114,67 +180,33 @@ Task<size_t> find_partition_depth(BlockMap& map, Partition partition, BlockMap::
   co_return depth;
 }
 
+std::optional<Error> check_name(std::string_view name) {
+  if (name.size() > kMaxNameBytes) {
+    return make_errno(ENAMETOOLONG, "name too long: length={} limit={}", name.size(),
+                      kMaxNameBytes);
+  }
+  if (name.empty() || name == "." || name == ".." ||
+      name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
+    return make_errno(EINVAL, "invalid name: name=\"{}\"", name);
+  }
+  return std::nullopt;
+}
+
 Task<Probe> probe_name(Transaction& transaction, InodeId directory, std::string_view name) {
-  if (const std::optional<Error> error = check_name(name)) co_return *error;
-  const Inode inode = co_await load_directory(transaction, directory);
-  BlockMap map(transaction, directory, inode);
-  Probe probe = {directory, name, hash_name(directory, name)};
-  const Partition partition = co_await find_partition(map, probe.hash);
-  probe.partition_index = partition.index;
-  probe.window_address = partition.block + get_home_slot(probe.hash) * sizeof(Slot);
-
-  Volume& volume = transaction.get_volume();
-  const uint64_t entry_limit = volume.options.split_entry_count;
-  if (inode.directory.entry_count >= entry_limit * inode.block_count) {
-    const size_t depth = co_await find_partition_depth(map, partition, BlockMap::Access::kPeek);
-    probe.is_directory_overloaded = inode.directory.entry_count >= entry_limit << depth;
-  }
-  const uint64_t key = get_window_key(probe.hash);
-  if (const Bytes* cached = volume.cache.find(key)) {
-    probe.window = parse_bytes<Window>(*cached);
-  } else {
-    transaction.guess_zeros(key, sizeof(Window));
-  }
-  if (transaction.get_attempt_index() >= kMaxGuessingAttemptCount) {
-    Bytes bytes = co_await volume.channel.read(probe.window_address, sizeof(Window),
-                                               transaction.get_deadline());
-    probe.window = parse_bytes<Window>(volume.cache.insert(key, std::move(bytes)));
-  }
-
-  size_t probed_count = 0;
-  while (probed_count < kWindowSlotCount) {
-    const size_t index = probed_count++;
-    const Slot slot = probe.window[index];
-    if (slot.is_occupied() && slot.displacement == index &&
-        slot.hash_bits == get_low_bits(probe.hash, kMaxDirectoryDepth)) {
-      probe.target = co_await match_record(transaction, map, probe, index);
-    }
-    if (probe.target) {
-      // Other entries of the window may come and go.
-      probe.slot_index = index;
-      transaction.expect_guess(key, get_slot_field(probe, index), view_bytes(slot),
-                               view_bytes(kSlotEntryMask));
-      co_return probe;
-    }
-    if (slot.pass_count == 0) break;
-  }
-  expect_slots(transaction, probe, probed_count);
-  probe.expected_slot_count = probed_count;
-  co_return probe;
+  return run_probe(transaction, directory, name, Requirement::kNone, /*may_search=*/true);
 }
 
 Task<Probe> find_entry(Transaction& transaction, InodeId directory, std::string_view name) {
-  Probe probe = co_await probe_name(transaction, directory, name);
-  if (probe.target) co_return probe;
-  co_return make_errno(ENOENT, "no such entry: directory_number={} name=\"{}\"", directory.number,
-                       name);
+  return run_probe(transaction, directory, name, Requirement::kPresent, /*may_search=*/true);
+}
+
+Task<Probe> find_entry_without_search(Transaction& transaction, InodeId directory,
+                                      std::string_view name) {
+  return run_probe(transaction, directory, name, Requirement::kPresent, /*may_search=*/false);
 }
 
 Task<Probe> probe_absent_name(Transaction& transaction, InodeId directory, std::string_view name) {
-  Probe probe = co_await probe_name(transaction, directory, name);
-  if (!probe.target) co_return probe;
-  co_return make_errno(EEXIST, "entry exists: directory_number={} name=\"{}\"", directory.number,
-                       name);
+  return run_probe(transaction, directory, name, Requirement::kAbsent, /*may_search=*/true);
 }
 
 Task<> insert_entry(Transaction& transaction, const Probe& probe, InodeId target) {

@@ -41,9 +41,15 @@ struct Probe {
   Address record_address = 0;
 };
 
+Error make_missing_entry_error(InodeId directory, std::string_view name);
+// Returns EINVAL or ENAMETOOLONG for a bad name.
+std::optional<Error> check_name(std::string_view name);
 // Searches `directory` for `name`, and expects what proves the answer. `name` must outlive the
 // result. Fails with EINVAL or ENAMETOOLONG on a bad name, and like load_directory.
 Task<Probe> probe_name(Transaction& transaction, InodeId directory, std::string_view name);
+// Like find_entry, for a caller that has tried search_entry. Reads one object at a time.
+Task<Probe> find_entry_without_search(Transaction& transaction, InodeId directory,
+                                      std::string_view name);
 // Also fails with ENOENT if the name does not exist, or with EEXIST if it does.
 Task<Probe> find_entry(Transaction& transaction, InodeId directory, std::string_view name);
 Task<Probe> probe_absent_name(Transaction& transaction, InodeId directory, std::string_view name);

@@ -61,6 +61,10 @@ struct Slot {
   uint64_t pass_count : 4;
 
   bool is_occupied() const { return cell_count != 0; }
+  // Returns whether this slot, at `index` in the window of `hash`, may have a name with that hash.
+  bool matches_hash(uint64_t hash, size_t index) const {
+    return is_occupied() && displacement == index && hash_bits == hash % (1U << kMaxDirectoryDepth);
+  }
   bool has_same_entry(Slot other) const;
   bool is_in_overflow_block() const { return cell_count == kOverflowTag; }
   // Precondition: is_in_overflow_block().
@@ -86,8 +90,10 @@ inline Slot make_overflow_slot(OverflowLocation location) {
 // What an add item needs to raise Slot::pass_count by one, and the mask of the other fields.
 inline constexpr int64_t kPassIncrement = int64_t{1} << 60;
 inline constexpr uint64_t kSlotEntryMask = kPassIncrement - 1;
+inline constexpr uint64_t kSlotCellIndexMask = (uint64_t{1} << 34) - 1;
 
 using DirectoryBlock = std::array<Slot, kSlotsPerBlock>;
+using Window = std::array<Slot, kWindowSlotCount>;
 
 // The generation seeds the hash, so each directory has its own.
 uint64_t hash_name(InodeId directory, std::string_view name);
@@ -97,6 +103,8 @@ constexpr uint64_t get_low_bits(uint64_t value, size_t count) {
 constexpr size_t get_home_slot(uint64_t hash) {
   return (hash >> 32) % (kSlotsPerBlock - kWindowSlotCount + 1);
 }
+// Returns the index of the first slot in the probe sequence of `hash` that matches it.
+std::optional<size_t> find_matching_slot(const Window& window, uint64_t hash);
 // Recomputes every Slot::pass_count from the displacements.
 void compute_pass_counts(DirectoryBlock& block);
 
@@ -105,8 +113,11 @@ struct Record {
   InodeId inode;
   std::string_view name;
 };
+size_t get_record_bytes(std::string_view name);
 Bytes encode_record(const Record& record);
 // Returns nothing if `bytes` is malformed. The name points into `bytes`.
 std::optional<Record> decode_record(ByteView bytes);
+// Returns the inode of the record in `bytes` if that has `name`.
+std::optional<InodeId> match_record_name(ByteView bytes, std::string_view name);
 
 }  // namespace minitx::fs

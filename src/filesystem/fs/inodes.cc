@@ -13,22 +13,16 @@ Error make_stale_error(InodeId id) {
                     id.generation);
 }
 
-bool is_valid_id(Transaction& transaction, InodeId id) {
-  return id.get_type() != 0 && id == make_inode_id(get_inode_address(id), id.generation) &&
-         transaction.is_valid_address(Table::kInodes, get_inode_address(id));
-}
-
 Timestamp get_change_time(const Inode& inode) {
   return std::max(inode.change_time, inode.write_time);
 }
 
 // Returns the cached change time if it is ahead of this client's clock, else 0.
 Timestamp find_future_time(Transaction& transaction, InodeId id) {
-  const Bytes* cached = transaction.find(get_inode_address(id), sizeof(Inode));
+  const Bytes* cached = find_cached_inode(transaction, id);
   if (cached == nullptr) return 0;
-  const auto inode = parse_bytes<Inode>(*cached);
-  const Timestamp time = get_change_time(inode);
-  return inode.matches(id) && time > get_current_time() ? time : 0;
+  const Timestamp time = get_change_time(parse_bytes<Inode>(*cached));
+  return time > transaction.get_time() && time > get_current_time() ? time : 0;
 }
 
 void replace_times(Transaction& transaction, InodeId id) {
@@ -115,18 +109,30 @@ Attributes make_attributes(Address address, const Inode& inode) {
           .update_count = count};
 }
 
+bool is_valid_id(Transaction& transaction, InodeId id) {
+  return id.get_type() != 0 && id == make_inode_id(get_inode_address(id), id.generation) &&
+         transaction.is_valid_address(Table::kInodes, get_inode_address(id));
+}
+
+const Bytes* find_cached_inode(Transaction& transaction, InodeId id) {
+  static_assert(offsetof(Inode, generation) == 0);
+  const Bytes* cached = transaction.find(get_inode_address(id), sizeof(Inode));
+  const bool matches =
+      cached != nullptr && (parse_bytes<uint64_t>(*cached) & ~kUnlinkedFlag) == id.generation;
+  return matches ? cached : nullptr;
+}
+
 Task<Inode> load_inode(Transaction& transaction, InodeId id) {
   const Address address = get_inode_address(id);
   if (!is_valid_id(transaction, id)) co_return make_stale_error(id);
-  Inode inode;
-  if (const Bytes* cached = transaction.find(address, sizeof(Inode))) {
-    inode = parse_bytes<Inode>(*cached);
+  ByteView bytes;
+  if (const Bytes* cached = find_cached_inode(transaction, id)) {
+    bytes = *cached;
+  } else {
+    bytes = co_await transaction.fetch(address, sizeof(Inode));
   }
-  if (!inode.matches(id)) {
-    const ByteView bytes = co_await transaction.fetch(address, sizeof(Inode));
-    inode = parse_bytes<Inode>(bytes);
-    if (!inode.matches(id)) co_return make_stale_error(id);
-  }
+  const auto inode = parse_bytes<Inode>(bytes);
+  if (!inode.matches(id)) co_return make_stale_error(id);
   transaction.expect_identity(MINITX_INODE_FIELD(id, generation), view_bytes(inode.generation));
   co_return inode;
 }

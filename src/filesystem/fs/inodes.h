@@ -19,6 +19,13 @@ uint64_t make_unlinked_generation(Volume& volume, InodeId id);
 Inode make_inode(Volume& volume, uint32_t type, const CreateOptions& options, Timestamp time);
 Attributes make_attributes(Address address, const Inode& inode);
 
+// Returns whether an inode with `id` can exist.
+bool is_valid_id(Transaction& transaction, InodeId id);
+inline bool is_valid_directory_id(Transaction& transaction, InodeId id) {
+  return id.get_type() == S_IFDIR && is_valid_id(transaction, id);
+}
+// Returns the cached bytes of the inode, or null. See Transaction::find.
+const Bytes* find_cached_inode(Transaction& transaction, InodeId id);
 // Returns the possibly stale inode, and expects its generation. Fails with ESTALE if it is freed.
 Task<Inode> load_inode(Transaction& transaction, InodeId id);
 // Also fails with ENOTDIR, and with ENOENT if the directory is removed.

@@ -146,7 +146,7 @@ struct Inode {
   Timestamp access_time = 0;
   union {
     uint64_t device = 0;
-    uint64_t name_version;     // Of a directory. Each rename stores a random value; see lookup.h.
+    uint64_t name_version;     // Of a directory. The hash of its name; see lookup.h.
     InodeExtension extension;  // Of a regular file.
   };
   uint16_t permissions = 0;

@@ -1,10 +1,14 @@
 // One attempt of FileSystem::lookup.
 //
-// A minitransaction that compares an entry on one node and reads the inode on another locks the
-// inode for a round trip. Every update of a directory changes its inode, so each such lookup of a
-// busy directory would stop all its updates. Instead, the client learns the directory's
-// Inode::name_version together with the entry, and caches that. The entry then still exists
-// whenever the inode is linked and has that version, which a read of one node shows without a lock.
+// search_entry finds an inode on its directory's node in one exchange. For an inode elsewhere, a
+// minitransaction with both nodes locks it for a round trip, which stops all updates in a busy
+// directory. A *binding* avoids that: it has values of the inode that no loss of the name leaves
+// unchanged, so a read of the inode alone proves that the entry still exists.
+//
+//   directory  Inode::name_version, which is hash_name of its only name. It thus proves itself,
+//              even after a rollback. Before format 4, it was 0 or random until the next rename.
+//   other      The change time and the update count. These can recur after a rollback, so the
+//              binding counts only while it is in the cache, which each rollback clears.
 #pragma once
 
 #include "fs/names.h"

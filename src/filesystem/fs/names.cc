@@ -135,6 +135,7 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
     co_await attach_pool(volume, *options.pool, inode);
   } else if (type == S_IFDIR) {
     inode.parent = get_inode_address(name.directory);
+    inode.name_version = probe.hash;
     co_await attach_first_block(transaction, get_node_id(address), get_zero_block(), inode);
   } else if (link_target.size() > sizeof(inode.pointers)) {
     co_await attach_first_block(transaction, get_node_id(address), link_target, inode);
@@ -207,8 +208,7 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
     co_return make_errno(EIO, "entry names an invalid inode: number={}", moved.number);
   }
   if (is_directory(moved)) {
-    const uint64_t name_version = transaction.get_volume().random();
-    transaction.write(MINITX_INODE_FIELD(moved, name_version), view_bytes(name_version));
+    transaction.write(MINITX_INODE_FIELD(moved, name_version), view_bytes(destination.hash));
   }
   const bool changes_directory = old_name.directory != new_name.directory;
   if (is_directory(moved) && changes_directory) {

@@ -86,13 +86,23 @@ uint64_t Transaction::get_version_delta() {
 }
 
 const Bytes* Transaction::find(Address object, size_t length) {
+  history_.pins.add_key(volume_.cache, object);
   const Bytes* bytes = volume_.cache.find(object);
   return bytes != nullptr && bytes->size() == length ? bytes : nullptr;
 }
 
+ByteView Transaction::store(uint64_t key, Bytes&& bytes) {
+  history_.pins.add_key(volume_.cache, key);
+  return volume_.cache.insert(key, std::move(bytes));
+}
+
+void Transaction::correct_field(Field field, ByteView actual) {
+  correct_guess({Guard::Kind::kField, field.object, field.offset}, actual);
+}
+
 Task<ByteView> Transaction::fetch(Address object, size_t length) {
   Bytes bytes = co_await volume_.channel.read(object, length, deadline_);
-  co_return volume_.cache.insert(object, std::move(bytes));
+  co_return store(object, std::move(bytes));
 }
 
 Task<ByteView> Transaction::load(Address object, size_t length) {
@@ -158,6 +168,12 @@ void Transaction::maximize(Address address, uint64_t value) {
 
 size_t Transaction::read(Address address, size_t length) {
   items_.read(get_node_id(address), get_offset(address), length);
+  return read_count_++;
+}
+
+size_t Transaction::read_indirect(NodeId node_id, std::span<const ReadPointer> pointers,
+                                  size_t length) {
+  items_.read_indirect(node_id, pointers, length);
   return read_count_++;
 }
 
@@ -279,7 +295,8 @@ Task<> Transaction::append_deferred_compares() {
 
 void Transaction::record_unknown_outcome() {
   const auto is_update = [](const auto& item) {
-    return item.kind != ItemKind::kCompare && item.kind != ItemKind::kRead;
+    return item.kind != ItemKind::kCompare && item.kind != ItemKind::kRead &&
+           item.kind != ItemKind::kIndirectRead;
   };
   if (is_lock_change_ || std::ranges::none_of(items_.get_items(), is_update)) return;
   for (const Guard& guard : guards_) {
@@ -365,6 +382,14 @@ void Transaction::keep_only_compares() {
   read_count_ = 0;
 }
 
+void Transaction::clear_items() {
+  items_.clear();
+  needs_fence_ |= std::ranges::count(guards_, Guard::Kind::kFence, &Guard::kind) > 0;
+  guards_.clear();
+  read_count_ = 0;
+  confirmed_guard_count_ = 0;
+}
+
 void Transaction::handle_commit(const TransactionResult& result) {
   for (size_t index = 0; index < allocated_pointers_.size(); ++index) {
     const uint64_t pointer = get_allocated_pointer(result, index);
@@ -424,6 +449,7 @@ void Transaction::correct_guess(const Guard& guard, ByteView actual) {
   }
   record_cache_update(CacheUpdate::Kind::kWrite, {guard.key, guard.offset}, actual);
   apply_to_cache(cache_updates_.back());
+  cache_updates_.pop_back();
   const Bytes* object = volume_.cache.find(guard.key);
   if (guard.kind == Guard::Kind::kField && object != nullptr && object->size() > actual.size()) {
     volume_.channel.start_background_task(guard.key, refresh_object(volume_, guard.key, *object));

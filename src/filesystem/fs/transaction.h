@@ -46,6 +46,7 @@ struct AttemptHistory {
   uint32_t contended_search_count = 0;
   std::vector<DeferredCompare> deferred_compares;  // Of the last commit.
   bool lacks_gap_blocks = false;                   // See GapMap::store_changes.
+  Cache::Pins pins;
 };
 
 class Transaction {
@@ -67,6 +68,10 @@ class Transaction {
   // Returns the cached object, or null. The results of find, fetch and load are valid until the
   // next use of the cache.
   const Bytes* find(Address object, size_t length);
+  // Caches bytes that the operation has read.
+  ByteView store(uint64_t key, Bytes&& bytes);
+  // Treats the cached object as after a failed compare of `field`; see expect.
+  void correct_field(Field field, ByteView actual);
   // Reads the object into the cache.
   Task<ByteView> fetch(Address object, size_t length);
   // Returns the cached object, and fetches it on a miss.
@@ -99,8 +104,9 @@ class Transaction {
   void write_uncached(Address address, ByteView data, ByteView mask = {});
   void add_uncached(Address address, int64_t delta);
   void maximize(Address address, uint64_t value);
-  // Returns the index into TransactionResult::reads.
+  // These two return the index into TransactionResult::reads.
   size_t read(Address address, size_t length);
+  size_t read_indirect(NodeId node_id, std::span<const ReadPointer> pointers, size_t length);
   void cache_on_commit(uint64_t key, ByteView data);
   void evict_on_commit(uint64_t key);
   // See Channel::start_background_task. Replaces the task of an earlier call.
@@ -136,6 +142,8 @@ class Transaction {
   void apply_modifications(Address object, const TransactionResult& result, Bytes& bytes) const;
   // Lets a read-only transaction commit again, with other reads under the same compares.
   void keep_only_compares();
+  // Lets a read-only transaction commit again, with other items.
+  void clear_items();
   // Returns ERESTART if `error` was derived from stale bytes, else `error`.
   Task<> confirm_error(Error error);
 

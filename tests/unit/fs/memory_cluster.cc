@@ -5,6 +5,7 @@
 
 #include "base/data_map.h"
 #include "base/errors.h"
+#include "base/read_pointers.h"
 #include "fs/layout.h"
 
 namespace minitx::fs {
@@ -222,6 +223,11 @@ void MemoryCluster::evaluate_item(const Minitransaction& transaction,
     map.resize(item.length);
   } else if (item.kind == ItemKind::kRead) {
     result.reads.push_back(current);
+  } else if (item.kind == ItemKind::kIndirectRead) {
+    const auto offset = follow_read_pointers(
+        transaction.get_data(item), item.length, nodes_[item.node_id].size,
+        [&](uint32_t read_index) -> ByteView { return result.reads.at(read_index); });
+    result.reads.push_back(offset ? read_bytes(item.node_id, *offset, item.length) : Bytes());
   } else if (item.kind == ItemKind::kCompare) {
     const ByteView mask = transaction.get_mask(item);
     if (merge_bits(current, transaction.get_data(item), mask) != current) {
@@ -241,7 +247,9 @@ void MemoryCluster::evaluate_item(const Minitransaction& transaction,
 void MemoryCluster::apply_item(const Minitransaction& transaction,
                                const Minitransaction::Item& item, uint32_t& allocate_count,
                                const TransactionResult& result) {
-  if (item.kind == ItemKind::kRead || item.kind == ItemKind::kCompare) return;
+  if (item.kind == ItemKind::kRead || item.kind == ItemKind::kIndirectRead ||
+      item.kind == ItemKind::kCompare)
+    return;
   Bytes bytes = read_bytes(item.node_id, item.offset, item.length);
   if (item.kind == ItemKind::kAdd) {
     bytes = view_bytes(parse_bytes<uint64_t>(bytes) + item.operand);
