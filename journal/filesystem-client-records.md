@@ -85,3 +85,20 @@ the four seeds tried.
 
 A file system that 0.2.1 had filled to the last inode and block, with a leaked file of 99 blocks, served a lock and a read at
 once. The leaked file was free 5 s after the mount.
+
+## Dead clients on 200 nodes
+
+The sweeper read the state records of all groups at 2,048 per second. That is 250 s for 200 nodes of 10 GiB, and a dead client's removed file was freed after 115 to 275 s.
+
+| Option | Verdict |
+|---|---|
+| A cycle of 4 s | Not built: 128,000 read items per second from one client, for ever. |
+| All state records in a few groups | Not built: opens would collide, and each scan would read every open file. |
+| **Only client records and removals without a client in each node's first 32 groups** | One read of bitmaps per node every 3 s, and no change of the format. The slow cycle stays for records elsewhere. |
+
+The scan sees each heartbeat count, so a client whose count has changed needs no watcher. Whoever expires a client sweeps all nodes in parallel.
+On 200 nodes of 10 GiB with one replica, the file was then free after 16 s in each of four trials, polled every 2 s. That includes 5 s until the observing client became the sweeper.
+
+The first version probed all nodes before that sweep. A test with a stopped node failed, because the probe of that node delayed all others. Each node now has a task of its own.
+
+Not changed: if the dead client was the sweeper itself, a running mount takes over after up to 10 s per 16 nodes.

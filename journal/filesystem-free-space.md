@@ -48,3 +48,33 @@ collisions each. Zipf traffic fills the hottest node's blocks. Other clients kee
 | After three lost claims, take an operation's inodes and blocks from a random node | Chosen. With 2,000 clients and 100 nodes, 30 and 47 timeouts per 12 s became 0. |
 
 The unit tests filled a node with one client, and the earlier timeouts of saturated runs were taken for overload.
+
+## Nodes that fill up
+
+Creates collapsed as a large node filled, for three reasons. A search probed adjacent groups, so full groups formed runs of up to 461 of 511. Each concurrent create ran its own search.
+And a create on a full node read all bitmaps of each following node, which every new client repeated.
+
+| Option | Verdict |
+|---|---|
+| Exact counters per node or group | Not built: one more item in every update, and existing file systems would need a recount. |
+| A stored bit per full group | Not built. It cannot prove `ENOSPC`, and a sample of 256 bitmaps already finds the last 1% of a node that 0.4.0 filled. `LargeNodeTest` needs under 1.15 requests per claim there. |
+| **Groups in a random order, and a sample whose size follows the free share** | At 90% of 10 GiB, the longest run of full groups was 6 of 2,559. Before, it was 153 of 511. |
+| **One search per table and node at a time** | Waiters take its candidates. They share a failed search of all groups only if it began after their call, so that `ENOSPC` stays true. |
+| **Four stored hint bits per node** | Three say that a table is full, and one that half of the inodes are in use, from where a blind guess costs more than a read. A client loads them when it opens the file system. With the fourth bit, its first claim takes 2 exchanges. |
+| Clear a hint with each free | Not built: a nearly full node would alternate, and node 0 would get each change. The clients that a hint turns away check it instead. |
+
+One node of 2 GiB with one replica, three clients with 256 directories in flight each. One run per version, an hour apart on a busy 32-core VM, so compare rates only within a column, and roughly.
+
+| Inodes in use | Before: creates/s | Exchanges | After: creates/s | Exchanges |
+|---|---|---|---|---|
+| 0 to 10% | 55,800 | 1.57 | 59,300 | 1.17 |
+| 10 to 50% | 53,800 | 1.74 | 68,200 | 1.12 |
+| 50 to 70% | 41,700 | 2.10 | 87,900 | 1.13 |
+| 80 to 90% | 22,100 | 3.13 | 84,500 | 1.15 |
+| 90 to 95% | 10,400 | 3.72 | 88,600 | 1.13 |
+| 95 to 99% | 6,400 | 5.12 | 82,600 | 1.15 |
+
+A shared read counts for one operation, and a read in the background for none. The random order and the shared search were measured only together.
+
+Beside 200 full nodes and 10 empty ones, the first create of 50 new clients took 86.3 exchanges on average (163 ms), and now 2.9 (3.9 ms). One of them registers the client.
+Only the hints can explain that, because those nodes had three groups and the clients one operation. An earlier prototype that was not kept needed 4.2.

@@ -19,7 +19,7 @@ Task<> SpaceSummary::synchronize_hints() {
   const StoredHints sent_mask = std::exchange(changed_mask_, {});
   Minitransaction items;
   items.read(0, kSpaceSummaryAddress, kSpaceSummaryBytes);
-  if (sent_mask != StoredHints()) {
+  if (std::ranges::max(sent_mask) != 0) {
     items.write(0, kSpaceSummaryAddress, view_bytes(hints_).substr(0, kSpaceSummaryBytes),
                 view_bytes(sent_mask));
   }

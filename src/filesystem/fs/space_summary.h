@@ -5,6 +5,8 @@
 // of the file system do not touch them. See journal/filesystem-free-space.md.
 #pragma once
 
+#include <algorithm>
+
 #include "fs/channel.h"
 
 namespace minitx::fs {
@@ -31,7 +33,7 @@ class SpaceSummary {
   bool is_dense(NodeId node_id) const { return get_hint(kDenseBit, node_id); }
   void set_dense(NodeId node_id, bool value) { set_hint(kDenseBit, node_id, value); }
 
-  bool has_changes() const { return changed_mask_ != StoredHints(); }
+  bool has_changes() const { return std::ranges::max(changed_mask_) != 0; }
   // Stores this client's changes and loads those of the others. Succeeds within kProbeTimeout even
   // if node 0 is unavailable; the changes then stay in this client.
   Task<> synchronize_hints();
