@@ -402,7 +402,6 @@ class GroupScanner {
   std::vector<Range> inode_ranges_;
   std::vector<Range> state_ranges_;
   std::vector<ScannedInode> inodes_;
-  std::vector<ScannedExternalFile> external_files_;
   std::vector<XattrOwner> xattr_owners_;
   std::vector<PendingBlock> pointer_blocks_;
   std::vector<PendingBlock> directory_blocks_;
