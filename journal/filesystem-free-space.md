@@ -76,5 +76,9 @@ One node of 2 GiB with one replica, three clients with 256 directories in flight
 
 A shared read counts for one operation, and a read in the background for none. The random order and the shared search were measured only together.
 
+Two nodes of 10 GiB with four clients made 113,000 creates/s up to 5%, 156,000 up to 50%, 122,000 up to 90%, 147,000 up to 95% and 164,000 up to 99%, with 1.14 to 1.21 exchanges.
+The machine's load average fell from 26 to 7 meanwhile, which favors the later stages. At 99%, a create in a random directory, mostly not cached, took 2.29 exchanges, against a target of 2.
+A new client's first create took 3.2 with its registration.
+
 Beside 200 full nodes and 10 empty ones, the first create of 50 new clients took 86.3 exchanges on average (163 ms), and now 2.9 (3.9 ms). One of them registers the client.
 Only the hints can explain that, because those nodes had three groups and the clients one operation. An earlier prototype that was not kept needed 4.2.
