@@ -80,7 +80,14 @@ void CompareRetryTracker::classify_transaction(Transaction& transaction,
         is_compared(items, range->queue) ? range->queue : get_item_address(item);
     queue = std::min(queue.value_or(address), address);
   }
-  if (queue && transaction.reservation.is_retry) request_reservation(transaction, *queue);
+  if (queue && transaction.reservation.is_retry) return request_reservation(transaction, *queue);
+  // Any other compare of a contended range will probably fail.
+  for (const Item& item : items.get_items()) {
+    if (item.kind != ItemKind::kCompare) continue;
+    const auto found = ranges_.find({item.node_id, item.offset, true});
+    if (found != ranges_.end() && found->second.is_contended)
+      return request_compare_check(transaction, item.node_id);
+  }
 }
 
 // Another session may take the reservation if it knows the bytes. The one that wrote them knows

@@ -169,6 +169,17 @@ void request_reservation(Transaction& transaction, const NodeAddress& queue) {
       std::make_unique<TransactionPlan>(std::exchange(transaction.plan, std::move(request)));
 }
 
+void request_compare_check(Transaction& transaction, NodeId node_id) {
+  TransactionPlan& plan = transaction.plan;
+  if (!plan.is_update() || plan.get_shares().size() == 1 ||
+      has_compare_elsewhere(plan.get_transaction(), node_id)) {
+    return;
+  }
+  transaction.reservation.is_checking_compares = true;
+  transaction.deferred_plan =
+      std::make_unique<TransactionPlan>(std::exchange(plan, plan.select_compares()));
+}
+
 bool advance_reservation(Transaction& transaction) {
   if (!transaction.deferred_plan) return repeat_request(transaction);
   ReservationState& reservation = transaction.reservation;
@@ -188,6 +199,7 @@ bool advance_reservation(Transaction& transaction) {
   }
   transaction.plan = std::move(*std::exchange(transaction.deferred_plan, nullptr));
   // A compare that failed in a step is a valid result of the whole transaction.
+  if (std::exchange(reservation.is_checking_compares, false)) return result.committed;
   reservation.is_granted = !result.committed;
   reservation.step = ReservationStep::kUse;
   return result.committed;

@@ -17,6 +17,10 @@ NodeAddress choose_queue(const Transaction& transaction, const NodeAddress& addr
 // participants is set aside in `deferred_plan` meanwhile.
 void request_reservation(Transaction& transaction, const NodeAddress& queue);
 
+// Makes the next attempt send only the compare items, without a reservation, if they are all on
+// `node_id` and the update has other participants. A failure then logs no vote on those.
+void request_compare_check(Transaction& transaction, NodeId node_id);
+
 // Call when an attempt has set `transaction.result`. Returns true if that was only a step, and the
 // next attempt must start. Otherwise the plan and the result are those of the whole transaction.
 bool advance_reservation(Transaction& transaction);

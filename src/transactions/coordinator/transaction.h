@@ -20,6 +20,8 @@ struct ReservationState {
   bool has_current_bytes = false;
   // A step that kept the reservation has ended the transaction.
   bool is_granted = false;
+  // The current step is that of request_compare_check.
+  bool is_checking_compares = false;
   // From the last failure: where other transactions have queued for the failed range.
   std::optional<NodeAddress> recent_queue;
   // Its only compare item that has recently failed, if it does not modify that range.

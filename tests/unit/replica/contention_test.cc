@@ -117,7 +117,7 @@ TEST(HotWordOverloadTest, DurableUpdatesOfThreeNodesKeepTheirGoodput) {
   options.timeout = 700ms;
   options.warm_up = 1500ms;
   const double goodput = measure_contention(options).commits_per_second;
-  EXPECT_KNOWN_BUG("KB29", EXPECT_GT(goodput, 0.8 * capacity));
+  EXPECT_GT(goodput, 0.8 * capacity);
 }
 
 TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
