@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <span>
 
@@ -59,6 +60,14 @@ inline constexpr uint64_t kBucketBytes = 1024;
 inline uint64_t get_first_bucket(const Access& access) { return access.offset / kBucketBytes; }
 inline uint64_t get_last_bucket(const Access& access) {
   return (access.get_end() - 1) / kBucketBytes;
+}
+
+// A set of 8-byte words: each has the bit of its index modulo 64. Ranges whose masks are disjoint
+// share no byte.
+using WordMask = uint64_t;
+inline WordMask get_word_mask(uint64_t offset, uint32_t length) {
+  const uint64_t last_index = std::min<uint64_t>((offset % 8 + length - 1) / 8, 63);
+  return std::rotl((WordMask{2} << last_index) - 1, static_cast<int>(offset / 8 % 64));
 }
 
 // Fibonacci hashing: unlike absl::Hash, the same in every process, as the simulator requires.

@@ -3,32 +3,31 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <span>
-#include <vector>
 
 #include "node/locking/access.h"
 
 namespace minitx {
 
-// Each bucket lists the accesses that overlap it. Equal unmasked reads, adds and maxima share one
-// entry, so a search costs the same whether one request or a thousand compare a hot word.
+// Each bucket lists the accesses that overlap it, and has a filter that spares most searches the
+// list. Equal unmasked reads, adds and maxima share one entry, so a search costs the same whether
+// one request or a thousand compare a hot word.
 template <typename Owner>
 class RangeIndex {
  public:
   bool is_empty() const { return buckets_.empty(); }
 
   void insert_access(const Access& access, Owner* owner) {
-    for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
-      Bucket& entries = buckets_[bucket];
-      if (entries.empty() && !spare_buckets_.empty()) {
-        entries = std::move(spare_buckets_.back());
-        spare_buckets_.pop_back();
-      }
-      const auto shared = is_shareable(access) ? find_entry(entries, access) : entries.end();
-      if (shared != entries.end()) {
+    for (uint64_t index = get_first_bucket(access); index <= get_last_bucket(access); ++index) {
+      Bucket& bucket = buckets_[index];
+      const auto shared =
+          is_shareable(access) ? find_entry(bucket.entries, access) : bucket.entries.end();
+      if (shared != bucket.entries.end()) {
         shared->owners.push_back(owner);
       } else {
-        entries.push_back({access, {owner}});
+        bucket.entries.emplace_back(access).owners.push_back(owner);
+        bucket.filter.add_access(access);
       }
     }
   }
@@ -36,23 +35,21 @@ class RangeIndex {
   // Precondition: insert_access was called with the same arguments. Remove many accesses in the
   // reverse order of their insertion: the search starts at the newest.
   void remove_access(const Access& access, const Owner* owner) {
-    for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
-      const auto found = buckets_.find(bucket);
-      Bucket& entries = found->second;
+    for (uint64_t index = get_first_bucket(access); index <= get_last_bucket(access); ++index) {
+      const auto found = buckets_.find(index);
+      auto& entries = found->second.entries;
       const auto entry = find_entry(entries, access, is_shareable(access) ? nullptr : owner);
       auto& owners = entry->owners;
-      owners.erase(owners.front() == owner && owners.back() != owner
-                       ? owners.begin()
-                       : std::find(owners.rbegin(), owners.rend(), owner).base() - 1);
-      if (!owners.empty()) continue;
-      if (entry + 1 != entries.end()) *entry = std::move(entries.back());
-      entries.pop_back();
-      if (!entries.empty()) continue;
-      if (spare_buckets_.size() < kMaxSpareBucketCount &&
-          entries.capacity() <= kMaxSpareEntryCount) {
-        spare_buckets_.push_back(std::move(entries));
+      if (owners.size() > 1) {
+        // Owners leave in nearly the order of their arrival, or in a rollback in the reverse one.
+        owners.erase(owners.back() == owner ? owners.end() - 1 : std::ranges::find(owners, owner));
+      } else if (entries.size() > 1) {
+        if (entry + 1 != entries.end()) *entry = std::move(entries.back());
+        entries.pop_back();
+        found->second.has_stale_filter = true;
+      } else {
+        buckets_.erase(found);
       }
-      buckets_.erase(found);
     }
   }
 
@@ -60,8 +57,8 @@ class RangeIndex {
   std::span<Owner* const> get_sharing_owners(const Access& access) const {
     const auto found = buckets_.find(get_first_bucket(access));
     if (found == buckets_.end()) return {};
-    const auto entry = find_entry(found->second, access);
-    if (entry == found->second.end()) return {};
+    const auto entry = find_entry(found->second.entries, access);
+    if (entry == found->second.entries.end()) return {};
     return {entry->owners.data(), entry->owners.size()};
   }
 
@@ -70,15 +67,15 @@ class RangeIndex {
   template <typename Predicate>
   Owner* find_conflict(std::span<const Access> accesses, Predicate predicate) const {
     if (buckets_.empty()) return nullptr;
+    // Consecutive accesses are often fields of one structure.
+    uint64_t bucket_index = UINT64_MAX;
+    const Bucket* bucket = nullptr;
     for (const Access& access : accesses) {
-      for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access);
-           ++bucket) {
-        const Access part = clip_to_bucket(access, bucket);
-        for (const Entry& entry : get_entries(bucket)) {
-          if (!has_conflict(part, entry.access)) continue;
-          for (Owner* owner : entry.owners) {
-            if (predicate(*owner)) return owner;
-          }
+      for (uint64_t index = get_first_bucket(access); index <= get_last_bucket(access); ++index) {
+        if (std::exchange(bucket_index, index) != index) bucket = find_bucket(index);
+        if (bucket == nullptr || !bucket->filter.may_conflict(access)) continue;
+        if (Owner* owner = search_bucket(*bucket, clip_to_bucket(access, index), predicate)) {
+          return owner;
         }
       }
     }
@@ -87,39 +84,87 @@ class RangeIndex {
 
   // See mark_accessed_bits. Precondition: the window lies inside one bucket.
   void mark_bits(uint64_t window_offset, std::span<uint8_t> window) const {
-    for (const Entry& entry : get_entries(window_offset / kBucketBytes)) {
+    const Bucket* bucket = find_bucket(window_offset / kBucketBytes);
+    if (bucket == nullptr) return;
+    for (const Entry& entry : bucket->entries)
       mark_accessed_bits(entry.access, window_offset, window);
-    }
   }
 
  private:
-  struct Entry {
-    Access access;
-    absl::InlinedVector<Owner*, 1> owners;
-  };
-  using Bucket = std::vector<Entry>;
+  // Has false positives, but no false negatives.
+  class ConflictFilter {
+   public:
+    void add_access(const Access& access) {
+      const WordMask words = get_word_mask(access.offset, access.length);
+      const size_t mode_index = get_mode_index(access);
+      const WordMask previous_words = conflicting_words_[mode_index];
+      for (WordMask& conflicting_words : conflicting_words_) conflicting_words |= words;
+      if (mode_index != kWriteIndex) conflicting_words_[mode_index] = previous_words;
+    }
+    bool may_conflict(const Access& access) const {
+      return (conflicting_words_[get_mode_index(access)] &
+              get_word_mask(access.offset, access.length)) != 0;
+    }
 
-  static constexpr size_t kMaxSpareBucketCount = 256;
-  static constexpr size_t kMaxSpareEntryCount = 16;
+   private:
+    static constexpr auto kWriteIndex = static_cast<size_t>(AccessMode::kWrite);
+
+    // An unaligned integer can conflict with another of its mode, so it counts as a write.
+    static size_t get_mode_index(const Access& access) {
+      const bool keeps_mode =
+          access.mode == AccessMode::kRead || access.offset % sizeof(uint64_t) == 0;
+      return keeps_mode ? static_cast<size_t>(access.mode) : kWriteIndex;
+    }
+
+    std::array<WordMask, 4> conflicting_words_{};  // By the mode of the searched access.
+  };
+
+  struct Entry {
+    explicit Entry(const Access& shared_access) : access(shared_access) {}
+    Access access;
+    absl::InlinedVector<Owner*, 2> owners;
+  };
+  struct Bucket {
+    mutable ConflictFilter filter;
+    // The filter includes removed entries. The next search that passes it rebuilds it.
+    mutable bool has_stale_filter = false;
+    absl::InlinedVector<Entry, 1> entries;  // Most buckets have one, for one round trip.
+  };
 
   // Returns the entry equal to `access`, of `owner` unless that is null, or entries.end().
   template <typename Entries>
   static auto find_entry(Entries& entries, const Access& access, const Owner* owner = nullptr) {
-    const auto found = std::find_if(entries.rbegin(), entries.rend(), [&](const Entry& entry) {
-      return entry.access == access && (owner == nullptr || entry.owners.front() == owner);
-    });
-    return found == entries.rend() ? entries.end() : std::prev(found.base());
+    for (auto entry = entries.end(); entry != entries.begin();) {
+      --entry;
+      if (entry->access == access && (owner == nullptr || entry->owners.front() == owner)) {
+        return entry;
+      }
+    }
+    return entries.end();
   }
 
-  std::span<const Entry> get_entries(uint64_t bucket) const {
-    const auto found = buckets_.find(bucket);
-    if (found == buckets_.end()) return {};
-    return {found->second.data(), found->second.size()};
+  template <typename Predicate>
+  [[gnu::noinline]] static Owner* search_bucket(const Bucket& bucket, const Access& part,
+                                                Predicate& predicate) {
+    if (std::exchange(bucket.has_stale_filter, false)) {
+      bucket.filter = {};
+      for (const Entry& entry : bucket.entries) bucket.filter.add_access(entry.access);
+    }
+    for (const Entry& entry : bucket.entries) {
+      if (!has_conflict(part, entry.access)) continue;
+      for (Owner* owner : entry.owners) {
+        if (predicate(*owner)) return owner;
+      }
+    }
+    return nullptr;
+  }
+
+  const Bucket* find_bucket(uint64_t index) const {
+    const auto found = buckets_.find(index);
+    return found == buckets_.end() ? nullptr : &found->second;
   }
 
   absl::flat_hash_map<uint64_t, Bucket> buckets_;
-  // Empty, and kept for their capacity: most buckets exist only for one round trip.
-  std::vector<Bucket> spare_buckets_;
 };
 
 }  // namespace minitx

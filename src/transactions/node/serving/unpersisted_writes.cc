@@ -17,7 +17,7 @@ constexpr size_t kMaxMaskedRunCount = 2 * kMaxItemCount + kMaxTransactionBytes /
 }  // namespace
 
 UnpersistedWrites::UnpersistedWrites()
-    : runs_(kInitialRunCount), chain_heads_(size_t{1} << kChainIndexBits) {}
+    : runs_(kInitialRunCount), chains_(size_t{1} << kChainIndexBits) {}
 
 size_t UnpersistedWrites::get_chain_index(uint64_t bucket) {
   return hash_to_bits(bucket, kChainIndexBits);
@@ -56,8 +56,10 @@ void UnpersistedWrites::chain_new_runs() {
   for (uint64_t serial = std::max(begin_serial_, unchained_serial_); serial < end_serial_;
        ++serial) {
     Run& run = get_run(serial);
-    run.previous_serial =
-        std::exchange(chain_heads_[get_chain_index(run.offset / kBucketBytes)], serial);
+    Chain& chain = chains_[get_chain_index(run.offset / kBucketBytes)];
+    run.previous_serial = std::exchange(chain.last_serial, serial);
+    chain.words = (run.previous_serial < begin_serial_ ? 0 : chain.words) |
+                  get_word_mask(run.offset, run.length);
   }
   unchained_serial_ = end_serial_;
 }
@@ -75,21 +77,31 @@ void UnpersistedWrites::drop_persisted_writes(Lsn persisted_lsn) {
 Lsn UnpersistedWrites::find_highest_lsn(std::span<const Access> accesses) {
   Lsn found_lsn = 0;
   if (begin_serial_ == end_serial_) return found_lsn;
-  chain_new_runs();
+  if (unchained_serial_ != end_serial_) chain_new_runs();
   for (const Access& access : accesses) {
+    const WordMask words = get_word_mask(access.offset, access.length);
     for (uint64_t bucket = get_first_bucket(access); bucket <= get_last_bucket(access); ++bucket) {
-      for (uint64_t serial = chain_heads_[get_chain_index(bucket)]; serial >= begin_serial_;) {
-        const Run& run = get_run(serial);
-        if (run.highest_lsn <= found_lsn) break;
-        const uint64_t end = std::min(access.get_end(), run.offset + run.length);
-        for (uint64_t address = std::max(access.offset, run.offset);
-             address < end && run.lsn > found_lsn; ++address) {
-          if ((access.get_mask_byte(address) & run.mask_byte) != 0) found_lsn = run.lsn;
-        }
-        serial = run.previous_serial;
-      }
+      Chain& chain = chains_[get_chain_index(bucket)];
+      if ((chain.words & words) != 0) found_lsn = search_chain(chain, access, found_lsn);
     }
   }
+  return found_lsn;
+}
+
+Lsn UnpersistedWrites::search_chain(Chain& chain, const Access& access, Lsn found_lsn) {
+  WordMask words = 0;
+  for (uint64_t serial = chain.last_serial; serial >= begin_serial_;) {
+    const Run& run = get_run(serial);
+    if (run.highest_lsn <= found_lsn) return found_lsn;
+    const uint64_t end = std::min(access.get_end(), run.offset + run.length);
+    for (uint64_t address = std::max(access.offset, run.offset);
+         address < end && run.lsn > found_lsn; ++address) {
+      if ((access.get_mask_byte(address) & run.mask_byte) != 0) found_lsn = run.lsn;
+    }
+    words |= get_word_mask(run.offset, run.length);
+    serial = run.previous_serial;
+  }
+  chain.words = words;
   return found_lsn;
 }
 

@@ -35,8 +35,16 @@ class UnpersistedWrites {
     uint64_t previous_serial;
   };
 
+  struct Chain {
+    uint64_t last_serial = 0;
+    // Includes the words of its runs, and those of the runs persisted since its last full search.
+    WordMask words = 0;
+  };
+
   void add_run(uint64_t offset, uint32_t length, uint8_t mask_byte, Lsn lsn);
   void chain_new_runs();
+  // Returns the highest LSN among `found_lsn` and the runs that share a bit with `access`.
+  Lsn search_chain(Chain& chain, const Access& access, Lsn found_lsn);
   Run& get_run(uint64_t serial) { return runs_[serial & (runs_.size() - 1)]; }
   static size_t get_chain_index(uint64_t bucket);
 
@@ -46,7 +54,7 @@ class UnpersistedWrites {
   uint64_t end_serial_ = 1;
   uint64_t unchained_serial_ = 1;  // This run and the later ones are in no chain.
   Lsn highest_lsn_ = 0;
-  std::vector<uint64_t> chain_heads_;
+  std::vector<Chain> chains_;
 };
 
 }  // namespace minitx
