@@ -11,7 +11,7 @@
 // and the fields whose bit is set. The others are zero or empty, and a bool is only its bit. A
 // field that is added at the end therefore leaves stored encodings valid. In a sequence, each
 // scalar element or scalar field of an element is XORed with its counterpart in the previous
-// element.
+// element. An element type may instead define its own dense encoding; see DenseElement.
 #pragma once
 
 #include <bit>
@@ -54,6 +54,14 @@ concept Struct = requires(T value) {
 
 template <typename T>
 concept CompactStruct = T::kIsCompact;
+
+// A sequence of these is a varint 0, the element count, and what `write_dense` writes for each.
+// The decoder also accepts the ordinary form, which earlier releases have stored. The sequence must
+// be a field of a struct, where the ordinary form never starts with 0.
+template <typename T>
+concept DenseElement = requires(T element, ByteView input) {
+  element.read_dense(input);
+};
 
 // A byte string that is given in parts. Only for the compact encoder.
 using ByteParts = std::span<const ByteView>;
@@ -202,9 +210,12 @@ inline void write_compact(const T& value, Sink& sink) {
   } else {
     check_length(value.size(),
                  Scalar<typename T::value_type> ? UINT32_MAX : kMaxCompactStructCount);
+    if constexpr (DenseElement<typename T::value_type>) sink.write_varint(0);
     sink.write_varint(value.size());
     if constexpr (ByteString<T>) {
       if (!value.empty()) sink.write_bytes(value.data(), value.size());
+    } else if constexpr (DenseElement<typename T::value_type>) {
+      for (const auto& element : value) element.write_dense(sink);
     } else {
       if (!value.empty()) write_compact(value[0], sink);
       for (size_t index = 1; index < value.size(); ++index) {
@@ -243,7 +254,37 @@ inline void write_value(const T& value, Sink& sink) {
   }
 }
 
+// Returns an upper bound on the size of either encoding of `value`.
+template <typename T>
+inline size_t get_size_bound(const T& value) {
+  constexpr size_t kMaxScalarBytes = get_varint_size(UINT64_MAX);
+  if constexpr (Scalar<T>) {
+    return kMaxScalarBytes;
+  } else if constexpr (requires(SizeCounter counter) { value.write_fixed(counter); }) {
+    SizeCounter counter;
+    write_fixed(value, counter);
+    write_compact(value, counter);
+    return counter.size;
+  } else if constexpr (Struct<T>) {
+    return std::apply(
+        [](const auto&... fields) { return (kMaxScalarBytes + ... + get_size_bound(fields)); },
+        value.get_fields());
+  } else if constexpr (ByteString<T>) {
+    return kMaxScalarBytes + value.size();
+  } else {
+    size_t size = kMaxScalarBytes;
+    for (const auto& element : value) size += get_size_bound(element);
+    return size;
+  }
+}
+
 }  // namespace codec
+
+// Returns at least get_encoded_size(values...), and is much faster, since it reads no scalar.
+template <typename... Values>
+size_t get_max_encoded_size(const Values&... values) {
+  return (codec::get_size_bound(values) + ...);
+}
 
 template <typename... Values>
 [[gnu::flatten]] size_t get_encoded_size(const Values&... values) {
@@ -252,13 +293,14 @@ template <typename... Values>
   return counter.size;
 }
 
-// Precondition: `output` has get_encoded_size(values...) bytes.
+// Returns the end of the encoding. Precondition: `output` has get_encoded_size(values...) bytes.
 // Flattened, so that `output` stays in a register: in memory, every stored byte could alias it.
 template <typename... Values>
 // NOLINTNEXTLINE(readability-non-const-parameter): `writer` writes through `output`.
-[[gnu::flatten]] void encode_to(char* output, const Values&... values) {
+[[gnu::flatten]] char* encode_to(char* output, const Values&... values) {
   codec::BufferWriter writer{output};
   (codec::write_value(values, writer), ...);
+  return writer.output;
 }
 
 template <typename... Values>
@@ -367,6 +409,9 @@ class Decoder {
       return read_varint(32, varint) && read_bytes(varint, value);
     } else {
       if (!read_varint(32, varint) || varint > input_.size()) return false;
+      if constexpr (codec::DenseElement<typename T::value_type>) {
+        if (varint == 0) return read_dense_sequence(value);
+      }
       if (!codec::Scalar<typename T::value_type> && varint > codec::kMaxCompactStructCount) {
         return false;
       }
@@ -378,6 +423,19 @@ class Decoder {
       }
       return true;
     }
+  }
+
+  template <typename T>
+  bool read_dense_sequence(T& value) {
+    uint64_t count = 0;
+    if (!read_varint(32, count) || count > std::min(input_.size(), codec::kMaxCompactStructCount)) {
+      return false;
+    }
+    value.resize(count);
+    for (auto& element : value) {
+      if (!element.read_dense(input_)) return false;
+    }
+    return true;
   }
 
   template <typename T>

@@ -5,6 +5,18 @@
 namespace minitx {
 
 char* encode_long_varint(uint64_t value, char* output) {
+  // 4 to 8 bytes need no loop: two stores that may overlap write them.
+  if (value >> 21 != 0 && value >> 56 == 0) {
+    const size_t size = get_varint_size(value);
+    value = (value & 0x000000000fffffff) | (value & 0x00fffffff0000000) << 4;
+    value += 3 * (value & 0x0fffc0000fffc000);
+    value += value & 0x3f803f803f803f80;
+    value |= 0x0080808080808080 >> (64 - 8 * size);
+    const auto last_bytes = static_cast<uint32_t>(value >> (8 * size - 32));
+    std::memcpy(output, &value, sizeof(last_bytes));
+    std::memcpy(output + size - sizeof(last_bytes), &last_bytes, sizeof(last_bytes));
+    return output + size;
+  }
   for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
   *output = static_cast<char>(value);
   return output + 1;

@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstring>
 
+#include "base/varint.h"
+
 namespace minitx {
 namespace {
 
@@ -18,6 +20,12 @@ uint64_t load_word(ByteView input, size_t position) {
 
 // Returns the position of the first nonzero byte from `position` on, or input.size().
 size_t find_run_end(ByteView input, size_t position) {
+  while (position + 4 * kWordBytes <= input.size() &&
+         (load_word(input, position) | load_word(input, position + kWordBytes) |
+          load_word(input, position + 2 * kWordBytes) |
+          load_word(input, position + 3 * kWordBytes)) == 0) {
+    position += 4 * kWordBytes;
+  }
   for (; position + kWordBytes <= input.size(); position += kWordBytes) {
     if (const uint64_t word = load_word(input, position)) {
       return position + std::countr_zero(word) / 8;
@@ -39,11 +47,6 @@ size_t find_run_start(ByteView input, size_t position) {
   return input.size();
 }
 
-void append_length(size_t length, Bytes& output) {
-  for (; length >= 0x80; length >>= 7) output.push_back(static_cast<char>(length | 0x80));
-  output.push_back(static_cast<char>(length));
-}
-
 bool read_length(ByteView& input, size_t& length) {
   length = 0;
   for (size_t index = 0; index < kMaxLengthBytes && index < input.size(); ++index) {
@@ -58,19 +61,19 @@ bool read_length(ByteView& input, size_t& length) {
 
 }  // namespace
 
-bool pack_zero_runs(ByteView input, Bytes& output) {
-  if (input.size() < 2 * kWordBytes || input.size() > kMaxPackedInputBytes) return false;
-  output.clear();
+ByteView pack_zero_runs(ByteView input, char* output) {
+  if (input.size() < 2 * kWordBytes || input.size() > kMaxPackedInputBytes) return input;
+  char* end = output;
   for (size_t position = 0; position < input.size();) {
     const size_t literal_start = find_run_end(input, position);
-    const size_t literal_end = find_run_start(input, literal_start);
-    if (position == 0 && literal_start < kWordBytes && literal_end == input.size()) return false;
-    append_length(literal_start - position, output);
-    append_length(literal_end - literal_start, output);
-    output.append(input, literal_start, literal_end - literal_start);
-    position = literal_end;
+    const size_t literal_count = find_run_start(input, literal_start) - literal_start;
+    if (end - output + 2 * kMaxLengthBytes + literal_count >= input.size()) return input;
+    end = encode_varint(literal_count, encode_varint(literal_start - position, end));
+    if (literal_count > 0) std::memcpy(end, input.data() + literal_start, literal_count);
+    end += literal_count;
+    position = literal_start + literal_count;
   }
-  return output.size() < input.size();
+  return {output, end};
 }
 
 bool unpack_zero_runs(ByteView packed, size_t length, Bytes& output) {

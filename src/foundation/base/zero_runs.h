@@ -12,9 +12,9 @@ namespace minitx {
 // Longer strings stay unpacked: bulk data is rarely sparse, and the scan would delay other work.
 inline constexpr size_t kMaxPackedInputBytes = size_t{256} << 10;
 
-// Replaces `output` with the packed form of `input`. Returns false, with `output` unspecified, if
-// that would not be shorter or if `input` exceeds kMaxPackedInputBytes.
-[[nodiscard]] bool pack_zero_runs(ByteView input, Bytes& output);
+// Writes the packed form of `input` to `output`, which has input.size() bytes, and returns it.
+// Returns `input` itself if that would not be shorter, or if it exceeds kMaxPackedInputBytes.
+[[nodiscard]] ByteView pack_zero_runs(ByteView input, char* output);
 
 // Replaces `output` with the `length` bytes that `packed` encodes. Returns false if `packed` is
 // malformed or encodes another length. `packed` must not point into `output`.

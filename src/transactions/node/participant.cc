@@ -367,8 +367,11 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
 
 bool Participant::handle_prepare(InboundConnection& connection, ByteView message) {
   Request* request = nullptr;
-  message = Channel::unpack_message(message, unpacked_message_);
-  if (!executor_.admit_prepare(connection, message, request)) return false;
+  MessageBody body;
+  if (!connection.get_channel().open_message(message, &unpacked_message_, body) ||
+      !executor_.admit_prepare(connection, body, request)) {
+    return false;
+  }
   if (request != nullptr) request_scheduler_.submit_request(*request);
   return true;
 }

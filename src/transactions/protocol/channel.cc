@@ -1,8 +1,8 @@
 #include "protocol/channel.h"
 
 #include <algorithm>
-#include <array>
 
+#include "base/scratch_buffer.h"
 #include "base/zero_runs.h"
 
 namespace minitx {
@@ -50,20 +50,24 @@ struct GatheredReply {
 }  // namespace
 
 void Channel::send(const Prepare& prepare) {
-  const size_t body_bytes = get_encoded_size(prepare);
-  if (body_bytes < kMinPackedPrepareBytes || body_bytes > kMaxPackedPrepareBytes) {
-    return encode_to(append_header(Prepare::kType, body_bytes), prepare);
+  const size_t max_bytes = get_max_encoded_size(prepare);
+  if (max_bytes > kMaxPackedPrepareBytes) {
+    if (const size_t body_bytes = get_encoded_size(prepare); body_bytes > kMaxPackedPrepareBytes) {
+      encode_to(append_header(Prepare::kType, body_bytes), prepare);
+      return;
+    }
   }
-  // Not thread-local: a destructor of the application may send after those are destroyed.
-  std::array<char, kMaxPackedPrepareBytes> body_buffer;
-  encode_to(body_buffer.data(), prepare);
-  const ByteView body(body_buffer.data(), body_bytes);
-  Bytes packed_body;
-  packed_body.reserve(body_bytes);
-  const bool is_packed = pack_zero_runs(body, packed_body);
-  const ByteView sent_body = is_packed ? ByteView(packed_body) : body;
-  sent_body.copy(append_header(Prepare::kType, sent_body.size(), is_packed ? body_bytes : 0),
-                 sent_body.size());
+  ScratchBuffer body_buffer(std::min(max_bytes, kMaxPackedPrepareBytes));
+  const ByteView body(body_buffer.get_data(), encode_to(body_buffer.get_data(), prepare));
+  if (body.size() < kMinPackedPrepareBytes) return append_encoded_message(Prepare::kType, body);
+  ScratchBuffer packed_buffer(body.size());
+  const ByteView packed_body = pack_zero_runs(body, packed_buffer.get_data());
+  append_encoded_message(Prepare::kType, packed_body,
+                         packed_body.size() < body.size() ? body.size() : 0);
+}
+
+void Channel::append_encoded_message(MessageType type, ByteView body, size_t unpacked_bytes) {
+  std::memcpy(append_header(type, body.size(), unpacked_bytes), body.data(), body.size());
 }
 
 void Channel::send_reply(const Reply& reply, std::span<const ByteView> data_parts) {
@@ -80,25 +84,10 @@ char* Channel::append_header(MessageType type, size_t body_bytes, size_t unpacke
                           encode_microseconds(get_clock_offset(now)),
                           reported_membership_ != nullptr ? reported_membership_->version : 0,
                           static_cast<uint32_t>(unpacked_bytes), ++sent_sequence_};
-  const size_t header_bytes = get_encoded_size(type, envelope);
-  char* output = connection_->append_message(header_bytes + body_bytes);
-  encode_to(output, type, envelope);
-  return output + header_bytes;
-}
-
-ByteView Channel::unpack_message(ByteView input, Bytes& buffer) {
-  Decoder decoder(input);
-  MessageType type = 0;
-  Envelope envelope;
-  if (!decoder.read(type) || !decoder.read(envelope) || envelope.unpacked_bytes == 0 ||
-      envelope.unpacked_bytes > kMaxPackedPrepareBytes ||
-      !unpack_zero_runs(decoder.get_remainder(), envelope.unpacked_bytes, buffer)) {
-    return input;
-  }
-  envelope.unpacked_bytes = 0;
-  buffer.insert(0, get_encoded_size(type, envelope), '\0');
-  encode_to(buffer.data(), type, envelope);
-  return buffer;
+  ScratchBuffer header(get_max_encoded_size(type, envelope));
+  const size_t header_bytes = encode_to(header.get_data(), type, envelope) - header.get_data();
+  return std::copy_n(header.get_data(), header_bytes,
+                     connection_->append_message(header_bytes + body_bytes));
 }
 
 ByteView Channel::get_body(ByteView input) {
@@ -124,7 +113,19 @@ void Channel::send_newer_membership() {
   peer_membership_version_ = shared_membership_->version;
 }
 
-bool Channel::apply_envelope(const Envelope& envelope, DependencyVector* vector) {
+[[gnu::flatten]] bool Channel::open_message(ByteView input, Bytes* buffer, MessageBody& body) {
+  Decoder decoder(input);
+  MessageType type = 0;
+  Envelope envelope;
+  if (!decoder.read(type) || !decoder.read(envelope)) return false;
+  body.bytes = decoder.get_remainder();
+  if (envelope.unpacked_bytes != 0) {
+    if (buffer == nullptr || envelope.unpacked_bytes > kMaxPackedPrepareBytes ||
+        !unpack_zero_runs(body.bytes, envelope.unpacked_bytes, *buffer)) {
+      return false;
+    }
+    body.bytes = *buffer;
+  }
   if (envelope.sequence != 0) {
     is_peer_reverted_ |= envelope.sequence <= std::exchange(received_sequence_, envelope.sequence);
   }
@@ -140,13 +141,18 @@ bool Channel::apply_envelope(const Envelope& envelope, DependencyVector* vector)
       std::min(decode_microseconds(envelope.clock_offset_us), -sample - 1us);
   clock_offset_ = std::min(std::max(sample, get_clock_offset(now)), -peer_offset);
   clock_offset_time_ = now;
+  body.arrival_time = now;
+  body.clock_offset = peer_offset;
+  return true;
+}
 
-  if (vector == nullptr) return true;
-  for (Point& point : *vector) {
-    const TimePoint local_time{clamp_duration(point.origin_time.time_since_epoch()) + peer_offset};
-    point.origin_time = std::clamp(local_time, kUnknownOriginTime, now);
+bool Channel::translate_vector(const MessageBody& body, DependencyVector& vector) const {
+  for (Point& point : vector) {
+    const TimePoint local_time{clamp_duration(point.origin_time.time_since_epoch()) +
+                               body.clock_offset};
+    point.origin_time = std::clamp(local_time, kUnknownOriginTime, body.arrival_time);
   }
-  return durability_.is_well_formed(*vector);
+  return durability_.is_well_formed(vector);
 }
 
 Duration Channel::get_clock_offset(TimePoint now) const {

@@ -1,6 +1,7 @@
 // A connection that carries transaction messages.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <span>
@@ -25,6 +26,13 @@ struct Envelope {
   // Counts the messages of this direction, from 1.
   uint64_t sequence = 0;
   MINITX_COMPACT_FIELDS(send_time_us, clock_offset_us, membership_version, unpacked_bytes, sequence)
+};
+
+// The encoding of a received message struct, with what its origin times need.
+struct MessageBody {
+  ByteView bytes;
+  TimePoint arrival_time;
+  Duration clock_offset{};  // A lower bound on the local clock minus the sender's.
 };
 
 // Precedes each message by the failure entries that the peer lacks (S9), and translates origin
@@ -57,45 +65,56 @@ class Channel {
   void send(const Message& message) {
     append_message(Message::kType, message);
   }
-  // Packs the runs of zeros, if that pays. The receiver must call unpack_message.
+  // Packs the runs of zeros, if that pays. The receiver must call open_message.
   void send(const Prepare& prepare);
-  // Sends `reply`, whose data is empty, as if that were the concatenation of `data_parts`.
+  // Sends `reply` as if its data were the concatenation of `data_parts`.
   void send_reply(const Reply& reply, std::span<const ByteView> data_parts);
 
-  // Decodes a message of type Message::kType. Returns false if it is malformed.
+  // Applies the envelope of `input`. Returns false if that is malformed, or if the body is packed
+  // and `buffer`, which would receive it, is null.
+  [[nodiscard]] bool open_message(ByteView input, Bytes* buffer, MessageBody& body);
+  // Returns false if `body` is malformed. Bodies may be decoded at any later time, in any order.
+  template <typename Message>
+  [[nodiscard]] bool decode_body(const MessageBody& body, Message& message) const {
+    if (!decode_into(body.bytes, message)) return false;
+    if constexpr (requires { message.vector; }) {
+      if (!message.vector.empty()) return translate_vector(body, message.vector);
+    }
+    return true;
+  }
+  // Opens and decodes an unpacked message of type Message::kType.
   template <typename Message>
   [[nodiscard]] bool receive(ByteView input, Message& message) {
-    Decoder decoder(input);
-    MessageType type = 0;
-    Envelope envelope;
-    if (!decoder.read(type) || !decoder.read(envelope) || envelope.unpacked_bytes != 0 ||
-        !decode_into(decoder.get_remainder(), message)) {
-      return false;
-    }
-    DependencyVector* vector = nullptr;
-    if constexpr (requires { message.vector; }) vector = &message.vector;
-    return apply_envelope(envelope, vector);
+    MessageBody body;
+    return open_message(input, nullptr, body) && decode_body(body, message);
   }
 
   // Returns whether the peer has used an Envelope::sequence again, after a revert of its memory.
   bool is_peer_reverted() const { return is_peer_reverted_; }
 
-  // Returns `input`, or its unpacked form in `buffer` if it is a well-formed packed message.
-  static ByteView unpack_message(ByteView input, Bytes& buffer);
   // Returns the encoding of the message struct; empty if the envelope is malformed.
   static ByteView get_body(ByteView input);
 
  private:
+  // Up to this size, a copy of the encoding costs less than the computation of its exact size.
+  static constexpr size_t kMaxCopiedBodyBytes = 2048;
+
   template <typename Body>
   void append_message(MessageType type, const Body& body) {
-    encode_to(append_header(type, get_encoded_size(body)), body);
+    if (get_max_encoded_size(body) > kMaxCopiedBodyBytes) {
+      encode_to(append_header(type, get_encoded_size(body)), body);
+      return;
+    }
+    std::array<char, kMaxCopiedBodyBytes> buffer;
+    append_encoded_message(type, {buffer.data(), encode_to(buffer.data(), body)});
   }
+  void append_encoded_message(MessageType type, ByteView body, size_t unpacked_bytes = 0);
 
   // Starts a message, and returns its last `body_bytes` for the caller to fill.
   char* append_header(MessageType type, size_t body_bytes, size_t unpacked_bytes = 0);
   void send_missing_entries();
   void send_newer_membership();
-  bool apply_envelope(const Envelope& envelope, DependencyVector* vector);
+  bool translate_vector(const MessageBody& body, DependencyVector& vector) const;
   Duration get_clock_offset(TimePoint now) const;
 
   std::unique_ptr<Connection> connection_;

@@ -10,6 +10,7 @@
 #include "protocol/durability_table.h"
 #include "protocol/handshake.h"
 #include "protocol/persistence_proof.h"
+#include "protocol/prepare_item.h"
 
 namespace minitx {
 
@@ -52,16 +53,6 @@ struct Substitution {
   uint64_t scale = 0;
   MINITX_FIELDS(item_position, data_offset, width, participant_index, allocation_position, base,
                 scale)
-};
-
-struct PrepareItem {
-  ItemKind kind = ItemKind::kRead;
-  uint64_t offset = 0;
-  uint32_t length = 0;
-  uint64_t operand = 0;
-  ByteView data;
-  ByteView mask;
-  MINITX_FIELDS(kind, offset, length, operand, data, mask)
 };
 
 struct ParticipantToken {

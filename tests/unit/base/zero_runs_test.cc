@@ -7,18 +7,25 @@
 namespace minitx {
 namespace {
 
+// Returns whether `packed` is shorter than `input`.
+bool pack_bytes(ByteView input, Bytes& packed) {
+  std::vector<char> buffer(input.size());
+  packed = pack_zero_runs(input, buffer.data());
+  return packed != input;
+}
+
 TEST(ZeroRunsTest, PacksAnEmptyBlockIntoThreeBytes) {
   Bytes packed;
-  ASSERT_TRUE(pack_zero_runs(Bytes(4096, '\0'), packed));
+  ASSERT_TRUE(pack_bytes(Bytes(4096, '\0'), packed));
   EXPECT_EQ(packed, Bytes("\x80\x20\x00", 3));
 }
 
 TEST(ZeroRunsTest, LeavesDenseShortAndLongInputUnpacked) {
   Bytes packed;
-  EXPECT_FALSE(pack_zero_runs(Bytes(4096, 'x'), packed));
-  EXPECT_FALSE(pack_zero_runs(Bytes(8, '\0'), packed));
-  EXPECT_FALSE(pack_zero_runs(Bytes(kMaxPackedInputBytes + 1, '\0'), packed));
-  EXPECT_TRUE(pack_zero_runs(Bytes(kMaxPackedInputBytes, '\0'), packed));
+  EXPECT_FALSE(pack_bytes(Bytes(4096, 'x'), packed));
+  EXPECT_FALSE(pack_bytes(Bytes(8, '\0'), packed));
+  EXPECT_FALSE(pack_bytes(Bytes(kMaxPackedInputBytes + 1, '\0'), packed));
+  EXPECT_TRUE(pack_bytes(Bytes(kMaxPackedInputBytes, '\0'), packed));
 }
 
 TEST(ZeroRunsTest, RestoresRandomSparseInput) {
@@ -29,7 +36,7 @@ TEST(ZeroRunsTest, RestoresRandomSparseInput) {
     const size_t period = 1 + random() % 40;
     for (char& byte : input) byte = random() % period == 0 ? static_cast<char>(random()) : '\0';
     Bytes packed;
-    if (!pack_zero_runs(input, packed)) continue;
+    if (!pack_bytes(input, packed)) continue;
     ++packed_count;
     ASSERT_LT(packed.size(), input.size());
     Bytes output = "previous contents";
@@ -43,7 +50,7 @@ TEST(ZeroRunsTest, RejectsTruncatedInputAndAWrongLength) {
   Bytes input(300, '\0');
   input.replace(200, 5, "hello");
   Bytes packed;
-  ASSERT_TRUE(pack_zero_runs(input, packed));
+  ASSERT_TRUE(pack_bytes(input, packed));
   Bytes output;
   for (size_t size = 0; size < packed.size(); ++size) {
     EXPECT_FALSE(unpack_zero_runs(ByteView(packed).substr(0, size), input.size(), output)) << size;

@@ -98,9 +98,10 @@ TEST_F(ChannelTest, PrepareTravelsWithoutItsRunsOfZeros) {
   Prepare received;
   Bytes buffer;
   EXPECT_FALSE(node_.channel->receive(packed, received));
-  EXPECT_FALSE(node_.channel->receive(
-      Channel::unpack_message(packed.substr(0, packed.size() - 1), buffer), received));
-  ASSERT_TRUE(node_.channel->receive(Channel::unpack_message(packed, buffer), received));
+  MessageBody body;
+  EXPECT_FALSE(node_.channel->open_message(packed.substr(0, packed.size() - 1), &buffer, body));
+  ASSERT_TRUE(node_.channel->open_message(packed, &buffer, body));
+  ASSERT_TRUE(node_.channel->decode_body(body, received));
   EXPECT_EQ(encode(received), encode(sent));
 }
 

@@ -52,18 +52,18 @@ Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replie
       queue_policy_(locks_),
       dependency_gate_(context, links, writer) {}
 
-bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
+bool Executor::admit_prepare(InboundConnection& connection, const MessageBody& body,
                              Request*& admitted_request) {
   Request& request = requests_.start_request();
   Prepare& prepare = request.prepare;
-  if (!connection.get_channel().receive(message, prepare)) return false;
+  if (!connection.get_channel().decode_body(body, prepare)) return false;
   // The cache misses of all items then overlap each other and the validation.
   for (const PrepareItem& item : prepare.items) {
     context_.state.get_image().prefetch_range(item.offset, item.length);
   }
-  request.encoded_prepare = Channel::get_body(message);
+  request.encoded_prepare = body.bytes;
   request.token = connection.get_token();
-  request.arrival_time = context_.scheduler.get_time();
+  request.arrival_time = body.arrival_time;
   request.deadline =
       prepare.timeout_us == 0 ? TimePoint::max() : request.arrival_time + 1us * prepare.timeout_us;
   request.priority = {prepare.start_time, {connection.get_client_id(), prepare.sequence}};

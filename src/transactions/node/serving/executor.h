@@ -41,9 +41,10 @@ class Executor {
   Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies, StateWriter& writer,
            Task on_resumption);
 
-  // Returns false if `message` is not a valid Prepare. Otherwise sets `admitted_request`, unless it
-  // has rejected the prepare. Pass that to run_request or queue_request before `message` expires.
-  bool admit_prepare(InboundConnection& connection, ByteView message, Request*& admitted_request);
+  // Returns false if `body` is not a valid Prepare. Otherwise sets `admitted_request`, unless it
+  // has rejected the prepare. Pass that to run_request or queue_request before `body` expires.
+  bool admit_prepare(InboundConnection& connection, const MessageBody& body,
+                     Request*& admitted_request);
   // Returns the request, to be treated like an admitted one, or nullptr if it is not deferred.
   Request* take_deferred_request(const AttemptId& attempt_id);
   // Keeps a new request for a later run.

@@ -29,18 +29,18 @@ struct PrimaryContext {
 
   template <typename Record>
   Lsn append_record(const Record& record, Urgency urgency) {
-    const size_t payload_bytes = get_encoded_size(Record::kType, record);
     const auto append_payload = [&](size_t size, absl::FunctionRef<void(char*)> fill) {
       const Lsn lsn = log.append_record(size, urgency, fill);
       budget.record_append(lsn, size);
       return lsn;
     };
-    if (RecordPacker::is_packable<Record>(payload_bytes)) {
-      const ByteView payload = packer.pack_record(record, payload_bytes);
+    if (const size_t max_bytes = get_max_encoded_size(Record::kType, record);
+        max_bytes <= RecordPacker::kMaxPayloadBytes) {
+      const ByteView payload = packer.pack_record(record, max_bytes);
       return append_payload(payload.size(),
                             [&](char* output) { payload.copy(output, payload.size()); });
     }
-    return append_payload(payload_bytes,
+    return append_payload(get_encoded_size(Record::kType, record),
                           [&](char* output) { encode_to(output, Record::kType, record); });
   }
   // Appends `record` and applies it to the state's tables.

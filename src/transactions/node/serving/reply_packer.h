@@ -1,44 +1,36 @@
-// Sends replies with their zero runs packed. A client knows how long the data of its read items and
-// failed compare items is, and unpacks data that is shorter.
+// Packs the zero runs of replies. A client knows how long the data of its read items and failed
+// compare items is, and unpacks data that is shorter.
 #pragma once
 
 #include <span>
 
 #include "base/zero_runs.h"
-#include "protocol/channel.h"
 
 namespace minitx {
 
 class ReplyPacker {
  public:
-  // `data_parts`, if any, replace the data of `reply`, which is then empty. May clear that data.
-  void send_reply(Channel& channel, Reply& reply, std::span<const ByteView> data_parts) {
-    if (reply.verdict != Verdict::kRefused && pack_data(reply.data, data_parts)) {
-      reply.data.clear();
-      const ByteView packed = packed_;
-      channel.send_reply(reply, {&packed, 1});
-    } else if (data_parts.empty()) {
-      channel.send(reply);
-    } else {
-      channel.send_reply(reply, data_parts);
+  // Returns the data to send for the concatenation of `parts`: at most one part, unless it exceeds
+  // kMaxPackedInputBytes. The result is valid until the next call.
+  std::span<const ByteView> pack_data(std::span<const ByteView> parts) {
+    size_t byte_count = 0;
+    for (const ByteView part : parts) byte_count += part.size();
+    if (byte_count == 0) return {};
+    if (byte_count > kMaxPackedInputBytes) return parts;
+    if (buffer_.size() < 2 * byte_count) buffer_.resize(2 * byte_count);
+    ByteView data = parts.front();
+    if (parts.size() > 1) {
+      char* end = buffer_.data() + byte_count;
+      data = {end, byte_count};
+      for (const ByteView part : parts) end += part.copy(end, part.size());
     }
+    packed_data_ = pack_zero_runs(data, buffer_.data());
+    return {&packed_data_, 1};
   }
 
  private:
-  bool pack_data(ByteView data, std::span<const ByteView> data_parts) {
-    if (data_parts.size() <= 1)
-      return pack_zero_runs(data_parts.empty() ? data : data_parts[0], packed_);
-    size_t byte_count = 0;
-    for (const ByteView part : data_parts) byte_count += part.size();
-    if (byte_count > kMaxPackedInputBytes) return false;
-    joined_.clear();
-    for (const ByteView part : data_parts) joined_ += part;
-    return pack_zero_runs(joined_, packed_);
-  }
-
-  // Reused for their capacity.
-  Bytes joined_;
-  Bytes packed_;
+  Bytes buffer_;  // The packed bytes, and then the joined ones.
+  ByteView packed_data_;
 };
 
 }  // namespace minitx

@@ -125,7 +125,10 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
       latest_start_time_ - connection->known_start_time > kMaxStartTimeLag) {
     reply.latest_start_time = connection->known_start_time = latest_start_time_;
   }
-  packer_.send_reply(connection->get_channel(), reply, data_parts);
+  const ByteView own_data = reply.data;
+  if (data_parts.empty() && !own_data.empty()) data_parts = {&own_data, 1};
+  if (reply.verdict != Verdict::kRefused) data_parts = packer_.pack_data(data_parts);
+  connection->get_channel().send_reply(reply, data_parts);
   if (const ReplyTiming& timing = held_reply.timing; timing.histogram != nullptr) {
     timing.histogram->add_sample(context_.scheduler.get_time() - timing.arrival_time);
   }

@@ -1,14 +1,15 @@
 #include "node/state/record_packer.h"
 
+#include "base/scratch_buffer.h"
+
 namespace minitx {
 
-ByteView RecordPacker::pack_payload() {
-  if (!pack_zero_runs(payload_, packed_payload_)) return payload_;
-  const PackedRecord record{static_cast<uint32_t>(payload_.size()), packed_payload_};
-  const size_t packed_bytes = get_encoded_size(PackedRecord::kType, record);
-  if (packed_bytes >= payload_.size()) return payload_;
-  encode_to(payload_.data(), PackedRecord::kType, record);
-  return {payload_.data(), packed_bytes};
+ByteView RecordPacker::pack_payload(ByteView payload) {
+  ScratchBuffer buffer(payload.size());
+  const PackedRecord record{static_cast<uint32_t>(payload.size()),
+                            pack_zero_runs(payload, buffer.get_data())};
+  if (get_encoded_size(PackedRecord::kType, record) >= payload.size()) return payload;
+  return {payload_.data(), encode_to(payload_.data(), PackedRecord::kType, record)};
 }
 
 ByteView RecordPacker::unpack_record(ByteView payload) {
