@@ -81,14 +81,14 @@ ContentionReport create_contention_report(const PrimaryContext& context,
   for (const auto* commit : context.state.get_speculative_commits().get_commits()) {
     count_dependent(commit->remote_points);
   }
-  for (const auto& [attempt_id, entry] : requests.get_index()) {
-    const Request& request = *entry;
-    if (request.stage == Request::Stage::kAwaitingPoints) count_dependent(request.vector);
-    if (request.stage == Request::Stage::kVoted && !request.accesses.empty()) {
-      const Access& access = request.accesses.front();
-      report.holders.push_back({attempt_id.client_id, access.offset, access.length,
-                                now - request.hold_time, request.blocked_owners.size()});
-    }
+  for (const Request* waiter : requests.list_requests(Request::Stage::kAwaitingPoints)) {
+    count_dependent(waiter->vector);
+  }
+  for (const Request* vote : requests.list_requests(Request::Stage::kVoted)) {
+    if (vote->accesses.empty()) continue;
+    const Access& access = vote->accesses.front();
+    report.holders.push_back({vote->get_id().client_id, access.offset, access.length,
+                              now - vote->hold_time, vote->blocked_owners.size()});
   }
   for (const auto& [node_id, node] : awaited_nodes) report.awaited_nodes.push_back(node);
   keep_worst_entries(report.ranges, &ContendedRange::conflict_count);

@@ -16,8 +16,7 @@ Bytes build_data_map(const Image& image, const RequestTable& requests) {
     const uint64_t length = std::min(kDataMapUnitBytes, size - offset);
     if (image.may_have_data(offset, length)) mark_range(offset, offset + length);
   }
-  for (const auto& [attempt_id, request] : requests.get_index()) {
-    if (request->stage != Request::Stage::kVoted) continue;
+  for (const Request* request : requests.list_requests(Request::Stage::kVoted)) {
     for (const Access& access : request->accesses) {
       if (access.mode != AccessMode::kRead) mark_range(access.offset, access.get_end());
     }

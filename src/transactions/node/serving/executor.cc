@@ -341,10 +341,8 @@ void Executor::cancel_reservation(const Request& request) {
 void Executor::handle_reservation_expiry(ClientId client_id, TimePoint grant_time) {
   std::vector<Request*> waiters;
   InboundConnection* connection = nullptr;
-  const RequestTable::Index& index = requests_.get_index();
-  for (auto entry = index.lower_bound({client_id, 0});
-       entry != index.end() && entry->first.client_id == client_id; ++entry) {
-    Request& request = *entry->second;
+  for (Request* entry : requests_.list_client_requests(client_id)) {
+    Request& request = *entry;
     if (request.stage != Request::Stage::kAwaitingReservation) continue;
     connection = find_connection(replies_.get_connections(), request.token);
     if (connection == nullptr || connection->last_message_time > grant_time) return;
@@ -526,11 +524,8 @@ void Executor::restore_votes() {
 }
 
 void Executor::handle_failure_entries() {
-  for (const auto& [attempt_id, request] : requests_.get_index()) {
-    if (request->stage == Request::Stage::kAwaitingPoints &&
-        dependency_gate_.recheck_waiter(*request)) {
-      resume_request(*request);
-    }
+  for (Request* request : requests_.list_requests(Request::Stage::kAwaitingPoints)) {
+    if (dependency_gate_.recheck_waiter(*request)) resume_request(*request);
   }
 }
 

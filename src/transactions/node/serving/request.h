@@ -29,6 +29,7 @@ struct Request : LockOwner {
   bool is_distributed() const { return prepare.participants.size() > 1; }
 
   Token token = 0;
+  size_t client_index = 0;  // Among its client's requests in the RequestTable.
   // Holds `encoded_prepare`. Empty while that is still in the connection's buffer.
   Bytes message;
   ByteView encoded_prepare;

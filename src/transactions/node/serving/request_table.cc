@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/sorted_keys.h"
+
 namespace minitx {
 namespace {
 
@@ -33,7 +35,10 @@ void RequestTable::retain_request(Request& request) {
   copy_borrowed_message(request);
   const size_t request_bytes = request.cost.memory_bytes;
   memory_bytes_ += request_bytes;
-  client_bytes_[request.get_id().client_id] += request_bytes;
+  Client& client = clients_[request.get_id().client_id];
+  client.memory_bytes += request_bytes;
+  request.client_index = client.requests.size();
+  client.requests.push_back(&request);
   requests_.emplace(request.get_id(), std::move(scratch_request_));
 }
 
@@ -45,23 +50,26 @@ void RequestTable::remove_request(Request& request) {
   }
   const size_t request_bytes = request.cost.memory_bytes;
   memory_bytes_ -= request_bytes;
-  const auto client = client_bytes_.find(request.get_id().client_id);
-  client->second -= request_bytes;
-  if (client->second == 0) client_bytes_.erase(client);
+  const auto entry = clients_.find(request.get_id().client_id);
+  Client& client = entry->second;
+  client.memory_bytes -= request_bytes;
+  client.requests[request.client_index] = client.requests.back();
+  client.requests.back()->client_index = request.client_index;
+  client.requests.pop_back();
+  if (client.requests.empty()) clients_.erase(entry);
   const auto found = requests_.find(request.get_id());
   pool_.recycle_object(std::move(found->second), get_buffer_bytes(request));
   requests_.erase(found);
 }
 
 size_t RequestTable::get_memory_bytes(ClientId client_id) const {
-  const auto found = client_bytes_.find(client_id);
-  return found == client_bytes_.end() ? 0 : found->second;
+  const auto found = clients_.find(client_id);
+  return found == clients_.end() ? 0 : found->second.memory_bytes;
 }
 
 bool RequestTable::has_update(ClientId client_id) const {
-  return std::any_of(requests_.lower_bound({client_id, 0}),
-                     requests_.upper_bound({client_id, UINT64_MAX}),
-                     [](const auto& entry) { return entry.second->prepare.is_update; });
+  return std::ranges::any_of(list_client_requests(client_id),
+                             [](const Request* request) { return request->prepare.is_update; });
 }
 
 Request* RequestTable::find_request(const AttemptId& attempt_id) const {
@@ -69,18 +77,29 @@ Request* RequestTable::find_request(const AttemptId& attempt_id) const {
   return found == requests_.end() ? nullptr : found->second.get();
 }
 
-std::vector<AttemptId> RequestTable::get_attempt_ids() const {
-  std::vector<AttemptId> attempt_ids;
-  attempt_ids.reserve(requests_.size());
-  for (const auto& [attempt_id, request] : requests_) attempt_ids.push_back(attempt_id);
-  return attempt_ids;
+std::vector<Request*> RequestTable::list_requests(Request::Stage stage) const {
+  std::vector<Request*> requests;
+  for (const auto& [attempt_id, request] : requests_) {
+    if (request->stage == stage) requests.push_back(request.get());
+  }
+  std::ranges::sort(requests, {}, &Request::get_id);
+  return requests;
 }
+
+std::vector<Request*> RequestTable::list_client_requests(ClientId client_id) const {
+  const auto found = clients_.find(client_id);
+  if (found == clients_.end()) return {};
+  std::vector<Request*> requests(found->second.requests.begin(), found->second.requests.end());
+  std::ranges::sort(requests, {}, &Request::get_id);
+  return requests;
+}
+
+std::vector<AttemptId> RequestTable::get_attempt_ids() const { return get_sorted_keys(requests_); }
 
 std::vector<AttemptId> RequestTable::get_attempt_ids(ClientId client_id, Token token) const {
   std::vector<AttemptId> attempt_ids;
-  for (auto entry = requests_.lower_bound({client_id, 0});
-       entry != requests_.end() && entry->first.client_id == client_id; ++entry) {
-    if (entry->second->token == token) attempt_ids.push_back(entry->first);
+  for (const Request* request : list_client_requests(client_id)) {
+    if (request->token == token) attempt_ids.push_back(request->get_id());
   }
   return attempt_ids;
 }

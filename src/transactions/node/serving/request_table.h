@@ -1,7 +1,6 @@
 // Owns the requests that wait or hold locks on a primary.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
@@ -15,8 +14,6 @@ namespace minitx {
 // A request that finishes on arrival never enters the index, and its memory is reused.
 class RequestTable {
  public:
-  using Index = absl::btree_map<AttemptId, std::unique_ptr<Request>>;
-
   // Returns the scratch request, reset except for the capacity of its buffers. It stays valid
   // until the next call, or, once retained, until it is removed.
   Request& start_request();
@@ -26,8 +23,9 @@ class RequestTable {
   void remove_request(Request& request);
 
   Request* find_request(const AttemptId& attempt_id) const;
-  // By attempt id. To remove requests during an iteration, use get_attempt_ids.
-  const Index& get_index() const { return requests_; }
+  // Both by attempt id. To remove requests during an iteration, use get_attempt_ids.
+  std::vector<Request*> list_requests(Request::Stage stage) const;
+  std::vector<Request*> list_client_requests(ClientId client_id) const;
   // Both in ascending order.
   std::vector<AttemptId> get_attempt_ids() const;
   std::vector<AttemptId> get_attempt_ids(ClientId client_id, Token token) const;
@@ -37,11 +35,16 @@ class RequestTable {
   size_t get_memory_bytes(ClientId client_id) const;
 
  private:
-  Index requests_;
+  struct Client {
+    size_t memory_bytes = 0;
+    absl::InlinedVector<Request*, 2> requests;  // By Request::client_index. Never empty.
+  };
+
+  absl::flat_hash_map<AttemptId, std::unique_ptr<Request>> requests_;
+  absl::flat_hash_map<ClientId, Client> clients_;
   std::unique_ptr<Request> scratch_request_;
   ObjectPool<Request> pool_;
   size_t memory_bytes_ = 0;
-  absl::flat_hash_map<ClientId, size_t> client_bytes_;  // No value is 0.
 };
 
 }  // namespace minitx

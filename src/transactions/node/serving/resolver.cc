@@ -147,9 +147,9 @@ void Resolver::handle_log_progress() {
 
 void Resolver::sweep_votes() {
   const TimePoint now = context_.scheduler.get_time();
-  for (const auto& [attempt_id, entry] : executor_.get_requests().get_index()) {
-    Request& request = *entry;
-    if (request.stage != Request::Stage::kVoted || resolutions_.contains(attempt_id)) continue;
+  for (Request* vote : executor_.get_requests().list_requests(Request::Stage::kVoted)) {
+    Request& request = *vote;
+    if (resolutions_.contains(request.get_id())) continue;
     schedule_sweep();
     if (now >= get_arrival_deadline(request) + kSweepInterval +
                    kSweepDecisionTimeCount * decision_time_.get_value()) {
