@@ -117,7 +117,7 @@ void Participant::accept_connection(std::unique_ptr<Connection> connection, cons
   const Token token = ++last_token_;
   auto& inbound = connections_[token] = std::make_unique<InboundConnection>(
       std::move(connection), hello, token, context_.get_durability(), context_.scheduler,
-      static_cast<InboundObserver&>(*this));
+      static_cast<InboundObserver&>(*this), context_.backlog_bytes);
   if (inbound->is_client()) {
     // A reply may show the address of a new node, so the client needs the membership first.
     inbound->get_channel().share_membership(links_.get_membership());
@@ -189,6 +189,8 @@ ParticipantStatistics Participant::get_statistics() const {
   statistics.open_vote_count = executor_.get_locks().get_holder_count();
   statistics.waiter_count =
       executor_.get_requests().get_request_count() - statistics.open_vote_count;
+  for (const auto& [token, connection] : connections_)
+    statistics.waiter_count += connection->backlog.get_prepare_count();
   statistics.speculative_commit_count = state.get_speculative_commits().get_commit_count();
   statistics.kept_outcome_count = state.get_outcomes().count_outcomes();
   statistics.client_count = state.get_outcomes().get_client_count();
@@ -294,6 +296,7 @@ bool Participant::dispatch_message(InboundConnection& connection, ByteView messa
   switch (get_message_type(message)) {
     case Decision::kType:
       return receive_message(connection, message, decision_, [&](Decision& decision) {
+        request_scheduler_.decode_queued_prepare(connection, decision.attempt_id);
         apply_watermarks(decision.watermarks);
         const bool is_well_formed = resolver_.handle_decision(connection, decision);
         collector_.schedule_progress_requests();
@@ -301,6 +304,9 @@ bool Participant::dispatch_message(InboundConnection& connection, ByteView messa
       });
     case Query::kType:
       return receive_message(connection, message, Query{}, [&](const Query& query) {
+        if (InboundConnection* prepare_connection = find_connection(connections_, query.token)) {
+          request_scheduler_.decode_queued_prepare(*prepare_connection, query.attempt_id);
+        }
         return resolver_.handle_query(connection, query);
       });
     case Watch::kType:
@@ -328,6 +334,7 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
       return handle_prepare(connection, message);
     case ExpediteVote::kType:
       return receive_message(connection, message, ExpediteVote{}, [&](const ExpediteVote& body) {
+        request_scheduler_.decode_queued_prepare(connection, {client_id, body.sequence});
         Request* request = executor_.get_requests().find_request({client_id, body.sequence});
         if (request == nullptr) return;
         request->prepare.await_persistence = false;
@@ -366,14 +373,9 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
 }
 
 bool Participant::handle_prepare(InboundConnection& connection, ByteView message) {
-  Request* request = nullptr;
   MessageBody body;
-  if (!connection.get_channel().open_message(message, &unpacked_message_, body) ||
-      !executor_.admit_prepare(connection, body, request)) {
-    return false;
-  }
-  if (request != nullptr) request_scheduler_.submit_request(*request);
-  return true;
+  return connection.get_channel().open_message(message, &unpacked_message_, body) &&
+         request_scheduler_.submit_prepare(connection, body);
 }
 
 void Participant::handle_close(InboundConnection& connection) {

@@ -1,5 +1,6 @@
 #include "node/serving/executor.h"
 
+#include "base/errors.h"
 #include "node/serving/data_map_builder.h"
 #include "protocol/item_validation.h"
 
@@ -52,11 +53,10 @@ Executor::Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replie
       queue_policy_(locks_),
       dependency_gate_(context, links, writer) {}
 
-bool Executor::admit_prepare(InboundConnection& connection, const MessageBody& body,
-                             Request*& admitted_request) {
+Request* Executor::decode_prepare(InboundConnection& connection, const MessageBody& body) {
   Request& request = requests_.start_request();
   Prepare& prepare = request.prepare;
-  if (!connection.get_channel().decode_body(body, prepare)) return false;
+  if (!connection.get_channel().decode_body(body, prepare)) return nullptr;
   // The cache misses of all items then overlap each other and the validation.
   for (const PrepareItem& item : prepare.items) {
     context_.state.get_image().prefetch_range(item.offset, item.length);
@@ -69,26 +69,41 @@ bool Executor::admit_prepare(InboundConnection& connection, const MessageBody& b
   request.priority = {prepare.start_time, {connection.get_client_id(), prepare.sequence}};
   if (requests_.find_request(request.get_id()) != nullptr ||
       find_point_lsn(prepare.vector, context_.node_id) > context_.log.get_last_lsn()) {
-    return false;
+    return nullptr;
   }
-
   replies_.record_start_time(connection, prepare.start_time);
-  const MemoryUsage usage{.node_bytes = requests_.get_memory_bytes() + replies_.get_held_bytes(),
-                          .client_bytes = requests_.get_memory_bytes(connection.get_client_id()) +
-                                          connection.held_reply_bytes};
-  if (!connection.admit_sequence(prepare.sequence) ||
-      !admission_.check_client_points(prepare.vector)) {
+  return &request;
+}
+
+void Executor::refuse_malformed_prepare(const InboundConnection& connection, uint64_t sequence) {
+  ++context_.statistics.refusal_count;
+  auto reply = replies_.create_reply({connection.get_client_id(), sequence}, Verdict::kRefused);
+  reply->refusal_code = StatusCode::kInvalidArgument;
+  reply->data =
+      fmt::format("malformed prepare: node_id={} sequence={}", context_.node_id, sequence);
+  replies_.send_reply(connection.get_token(), std::move(reply));
+}
+
+bool Executor::admit_request(InboundConnection& connection, Request& request, MemoryUsage usage) {
+  const Prepare& prepare = request.prepare;
+  usage.node_bytes += requests_.get_memory_bytes() + replies_.get_held_bytes();
+  // A client's bytes are part of the node's, so they matter only above half of the limit.
+  if (2 * usage.node_bytes > context_.settings.max_queued_request_bytes) {
+    usage.client_bytes +=
+        requests_.get_memory_bytes(connection.get_client_id()) + connection.held_reply_bytes;
+  }
+  if (!admission_.check_client_points(prepare.vector)) {
     reply_abort(request);
   } else if (const Status status = admission_.check_arrival(request, usage); !status.ok()) {
     reply_abort(request, status);
   } else {
     request.cost = compute_request_cost(prepare, request.encoded_prepare.size());
-    if (!apply_reservation_step(request) || defer_request(request)) return true;
+    if (!apply_reservation_step(request) || defer_request(request)) return false;
     // Before the first run, the same pass can decode further requests with many items.
     context_.budget.announce_run(request.cost);
-    admitted_request = &request;
+    return true;
   }
-  return true;
+  return false;
 }
 
 // Returns false if the new `request` waits for a reservation.

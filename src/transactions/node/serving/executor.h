@@ -41,10 +41,13 @@ class Executor {
   Executor(PrimaryContext& context, NodeLinks& links, ReplyQueue& replies, StateWriter& writer,
            Task on_resumption);
 
-  // Returns false if `body` is not a valid Prepare. Otherwise sets `admitted_request`, unless it
-  // has rejected the prepare. Pass that to run_request or queue_request before `body` expires.
-  bool admit_prepare(InboundConnection& connection, const MessageBody& body,
-                     Request*& admitted_request);
+  // Returns a new request, which refers to `body`, or nullptr if that is malformed.
+  Request* decode_prepare(InboundConnection& connection, const MessageBody& body);
+  void refuse_malformed_prepare(const InboundConnection& connection, uint64_t sequence);
+  // Returns false if the new `request` is rejected or waits. Otherwise pass it to run_request or
+  // queue_request before its body expires. `usage` is the memory outside the Executor that counts
+  // against it. Precondition: `connection` has admitted its sequence.
+  bool admit_request(InboundConnection& connection, Request& request, MemoryUsage usage);
   // Returns the request, to be treated like an admitted one, or nullptr if it is not deferred.
   Request* take_deferred_request(const AttemptId& attempt_id);
   // Keeps a new request for a later run.

@@ -13,17 +13,17 @@ bool FairQueue::has_requests(ClientId client_id) const {
   return found != clients_.end() && !found->second.requests.empty();
 }
 
-void FairQueue::push_request(const AttemptId& attempt_id, TimePoint deadline) {
-  const auto [entry, is_new] = clients_.try_emplace(attempt_id.client_id);
+void FairQueue::push_request(const Entry& request) {
+  const auto [entry, is_new] = clients_.try_emplace(request.attempt_id.client_id);
   if (is_new) {
     entry->second.credit = kQuantum;
-    round_ids_.push_back(attempt_id.client_id);
+    round_ids_.push_back(request.attempt_id.client_id);
   }
-  entry->second.requests.emplace(deadline, attempt_id.sequence);
+  entry->second.requests.push(request);
   ++request_count_;
 }
 
-AttemptId FairQueue::pop_request() {
+FairQueue::Entry FairQueue::pop_request() {
   for (;; round_ids_.pop_front()) {
     const ClientId client_id = round_ids_.front();
     Client& client = clients_.at(client_id);
@@ -33,10 +33,10 @@ AttemptId FairQueue::pop_request() {
     } else if (client.requests.empty()) {
       clients_.erase(client_id);
     } else {
-      const uint64_t sequence = client.requests.top().second;
+      const Entry request = client.requests.top();
       client.requests.pop();
       --request_count_;
-      return {client_id, sequence};
+      return request;
     }
   }
 }

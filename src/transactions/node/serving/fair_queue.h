@@ -17,18 +17,30 @@ namespace minitx {
 // first step of a newer one.
 class FairQueue {
  public:
+  struct Entry {
+    TimePoint deadline;
+    AttemptId attempt_id;
+    Token token = 0;
+  };
+
   bool is_empty() const { return request_count_ == 0; }
   bool has_requests(ClientId client_id) const;
-  void push_request(const AttemptId& attempt_id, TimePoint deadline);
+  void push_request(const Entry& request);
   // Precondition: !is_empty().
-  AttemptId pop_request();
+  Entry pop_request();
   // Charges the client of the last popped request.
   void charge_client(Duration cost);
 
  private:
+  struct IsLater {
+    bool operator()(const Entry& first, const Entry& second) const {
+      return first.deadline != second.deadline
+                 ? first.deadline > second.deadline
+                 : first.attempt_id.sequence > second.attempt_id.sequence;
+    }
+  };
   struct Client {
-    using Entry = std::pair<TimePoint, uint64_t>;  // A deadline and a sequence.
-    std::priority_queue<Entry, std::vector<Entry>, std::greater<>> requests;
+    std::priority_queue<Entry, absl::InlinedVector<Entry, 4>, IsLater> requests;
     // It may run while this is positive. A client without requests stays until its debt is paid.
     Duration credit{};
   };

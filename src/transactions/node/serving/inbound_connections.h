@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "node/serving/prepare_backlog.h"
 #include "protocol/channel.h"
 
 namespace minitx {
@@ -28,8 +29,9 @@ class InboundConnection final : private ConnectionHandler {
  public:
   InboundConnection(std::unique_ptr<Connection> connection, const Hello& hello, Token token,
                     const DurabilityTable& durability, Scheduler& scheduler,
-                    InboundObserver& observer)
-      : channel_(std::move(connection), durability, scheduler),
+                    InboundObserver& observer, size_t& total_backlog_bytes)
+      : backlog(total_backlog_bytes),
+        channel_(std::move(connection), durability, scheduler),
         observer_(observer),
         scheduler_(scheduler),
         delayed_input_timer_(scheduler),
@@ -80,6 +82,9 @@ class InboundConnection final : private ConnectionHandler {
   TimePoint reservation_probe_time = TimePoint::min();  // See Executor::handle_reservation_expiry.
   // The highest start time that the client has sent or been told.
   Duration known_start_time{};
+  // Its sequences are admitted, so forbid_sequence does not stop them. A message that names an
+  // attempt must first pass RequestScheduler::decode_queued_prepare.
+  PrepareBacklog backlog;
 
  private:
   static constexpr size_t kMaxForbiddenSequenceCount = 4096;

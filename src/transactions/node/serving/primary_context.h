@@ -59,6 +59,7 @@ struct PrimaryContext {
   ParticipantStatistics statistics;
   PersistenceProver prover;
   RecordPacker packer{};
+  size_t backlog_bytes = 0;  // The memory of every PrepareBacklog.
   WorkBudget budget{log, scheduler, settings.max_requests_per_pass};
 };
 

@@ -9,6 +9,19 @@ namespace {
 
 // Orders the requests with longer timeouts, so that those with short ones cannot starve them.
 constexpr Duration kMaxOrderingTimeout = 10s;
+constexpr size_t kMaxBacklogPrepareBytes = 2048;
+// The backlogs get this fraction of max_queued_request_bytes. Further prepares are decoded on
+// arrival, and so pass the Admission then.
+constexpr size_t kBacklogMemoryDivisor = 8;
+
+[[gnu::flatten]] bool decode_head(ByteView encoded_prepare, PrepareHead& head) {
+  return Decoder(encoded_prepare).read(head);
+}
+
+TimePoint get_ordering_deadline(TimePoint arrival_time, uint32_t timeout_us) {
+  return arrival_time +
+         std::min<Duration>(1us * (timeout_us == 0 ? UINT32_MAX : timeout_us), kMaxOrderingTimeout);
+}
 
 bool bypasses_queue(const Request& request, const WorkBudget& budget) {
   if (budget.is_pass_overdue() || request.cost.is_bulk) return false;
@@ -26,13 +39,75 @@ bool is_late(const Request& request, TimePoint now) {
 
 }  // namespace
 
+bool RequestScheduler::submit_prepare(InboundConnection& connection, const MessageBody& body) {
+  if (!(can_run_on_arrival(local_queue_) && distributed_queue_.is_empty()) &&
+      queue_encoded_prepare(connection, body)) {
+    return true;
+  }
+  Request* request = executor_.decode_prepare(connection, body);
+  if (request == nullptr) return false;
+  if (!connection.admit_sequence(request->prepare.sequence)) {
+    executor_.reply_abort(*request);
+  } else if (executor_.admit_request(
+                 connection, *request,
+                 {context_.backlog_bytes, connection.backlog.get_memory_bytes()})) {
+    submit_request(*request);
+  }
+  return true;
+}
+
+// Returns false if the prepare must be decoded now.
+bool RequestScheduler::queue_encoded_prepare(InboundConnection& connection,
+                                             const MessageBody& body) {
+  if (body.bytes.size() > kMaxBacklogPrepareBytes ||
+      context_.backlog_bytes > context_.settings.max_queued_request_bytes / kBacklogMemoryDivisor ||
+      !decode_head(body.bytes, head_) || head_.has_reservation_step || head_.may_defer) {
+    return false;
+  }
+  FairQueue& queue = head_.participants.size() > 1 ? distributed_queue_ : local_queue_;
+  if (can_run_on_arrival(queue) || !connection.admit_sequence(head_.sequence)) return false;
+  connection.backlog.add_prepare(head_.sequence, body);
+  context_.budget.share_log(body.arrival_time);
+  queue.push_request({get_ordering_deadline(body.arrival_time, head_.timeout_us),
+                      {connection.get_client_id(), head_.sequence},
+                      connection.get_token()});
+  schedule_pass_end();
+  return true;
+}
+
+Request* RequestScheduler::admit_from_backlog(InboundConnection& connection, uint64_t sequence) {
+  const std::optional<MessageBody> body =
+      connection.backlog.take_prepare(sequence, backlog_buffer_);
+  if (!body) return nullptr;
+  Request* request = executor_.decode_prepare(connection, *body);
+  // The prepares that have arrived later are no reason to refuse this one.
+  if (request != nullptr && executor_.admit_request(connection, *request, {})) return request;
+  if (request == nullptr) executor_.refuse_malformed_prepare(connection, sequence);
+  // Otherwise a backlog of invalid prepares would be rejected in one pass.
+  context_.budget.charge_run(Duration::zero());
+  return nullptr;
+}
+
+void RequestScheduler::decode_queued_prepare(InboundConnection& connection,
+                                             const AttemptId& attempt_id) {
+  if (!connection.is_client() || connection.get_client_id() != attempt_id.client_id) return;
+  if (Request* request = admit_from_backlog(connection, attempt_id.sequence))
+    executor_.queue_request(*request);
+}
+
+Request* RequestScheduler::take_queued_request(const FairQueue::Entry& entry) {
+  InboundConnection* connection = find_connection(connections_, entry.token);
+  if (connection == nullptr) return nullptr;
+  if (Request* request = admit_from_backlog(*connection, entry.attempt_id.sequence)) return request;
+  Request* request = executor_.get_requests().find_request(entry.attempt_id);
+  return request != nullptr && request->stage == Request::Stage::kQueued ? request : nullptr;
+}
+
 void RequestScheduler::submit_request(Request& request) {
   if (!request.cost.is_bulk || !request.prepare.await_persistence) {
     context_.budget.share_log(request.arrival_time);
   }
-  const FairQueue& queue = select_queue(request);
-  if (bypasses_queue(request, context_.budget) ||
-      (queue.is_empty() && !is_blocked(queue) && context_.budget.has_pass_time())) {
+  if (bypasses_queue(request, context_.budget) || can_run_on_arrival(select_queue(request))) {
     run_request(request);
   } else {
     queue_request(request);
@@ -47,7 +122,8 @@ FairQueue& RequestScheduler::select_queue(const Request& request) {
 void RequestScheduler::queue_request(Request& request) {
   executor_.queue_request(request);
   select_queue(request).push_request(
-      request.get_id(), std::min(request.deadline, request.arrival_time + kMaxOrderingTimeout));
+      {get_ordering_deadline(request.arrival_time, request.prepare.timeout_us), request.get_id(),
+       request.token});
   if (request.cost.is_bulk) pause_large_input(request.get_id().client_id, request.token);
   schedule_pass_end();
 }
@@ -115,12 +191,12 @@ void RequestScheduler::run_queue(FairQueue& queue) {
   context_.budget.grant_min_share();
   context_.scheduler.read_clock();
   while (is_runnable(queue) && context_.budget.has_pass_time()) {
-    const AttemptId attempt_id = queue.pop_request();
-    if (&queue == &bulk_queue_ && !queue.has_requests(attempt_id.client_id)) {
-      resume_large_input(attempt_id.client_id);
+    const FairQueue::Entry entry = queue.pop_request();
+    if (&queue == &bulk_queue_ && !queue.has_requests(entry.attempt_id.client_id)) {
+      resume_large_input(entry.attempt_id.client_id);
     }
-    Request* request = executor_.get_requests().find_request(attempt_id);
-    if (request == nullptr || request->stage != Request::Stage::kQueued) continue;
+    Request* request = take_queued_request(entry);
+    if (request == nullptr) continue;
     // The refusal waits until now because it makes the client send its next request.
     if (const TimePoint now = context_.scheduler.get_time();
         is_late(*request, now) && !queue.is_empty()) {

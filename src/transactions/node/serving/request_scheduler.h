@@ -3,6 +3,7 @@
 
 #include "node/serving/fair_queue.h"
 #include "node/serving/resolver.h"
+#include "protocol/prepare_head.h"
 
 namespace minitx {
 
@@ -17,13 +18,19 @@ namespace minitx {
 //   5. Large updates. They also wait for the log, since every later record would wait for theirs.
 //      Their clients' further large messages stay in the network meanwhile.
 //
-// Each of the last three is a FairQueue, and gets a part of every pass. See journal/scheduler.md.
+// Each of the last three is a FairQueue, and gets a part of every pass. A small prepare waits in a
+// PrepareBacklog, and is decoded when it runs. See journal/scheduler.md.
 class RequestScheduler {
  public:
   RequestScheduler(PrimaryContext& context, const InboundConnections& connections,
                    Executor& executor, Resolver& resolver)
       : context_(context), connections_(connections), executor_(executor), resolver_(resolver) {}
 
+  // Runs, queues or rejects a prepare that has just arrived. Returns false if it is malformed.
+  bool submit_prepare(InboundConnection& connection, const MessageBody& body);
+  // Moves the attempt's prepare from the backlog of `connection`, if it is there, to the
+  // RequestTable. It keeps its position in its queue.
+  void decode_queued_prepare(InboundConnection& connection, const AttemptId& attempt_id);
   // Runs or queues a request that the Executor has just admitted.
   void submit_request(Request& request);
   // Makes sure that the resumed requests run at the end of this pass, or in the next ones.
@@ -33,6 +40,14 @@ class RequestScheduler {
   void handle_log_progress();
 
  private:
+  bool can_run_on_arrival(const FairQueue& queue) const {
+    return queue.is_empty() && !is_blocked(queue) && context_.budget.has_pass_time();
+  }
+  bool queue_encoded_prepare(InboundConnection& connection, const MessageBody& body);
+  // Returns nullptr if the prepare is not in the backlog, or is rejected.
+  Request* admit_from_backlog(InboundConnection& connection, uint64_t sequence);
+  // Returns nullptr if the request has left its queue, or is rejected.
+  Request* take_queued_request(const FairQueue::Entry& entry);
   FairQueue& select_queue(const Request& request);
   void queue_request(Request& request);
   void pause_large_input(ClientId client_id, Token token);
@@ -57,6 +72,9 @@ class RequestScheduler {
   // The connection of each client in bulk_queue_.
   absl::flat_hash_map<ClientId, Token> paused_tokens_;
   Timer pass_timer_{context_.scheduler};
+  // Reused for their capacity.
+  PrepareHead head_;
+  Bytes backlog_buffer_;
 };
 
 }  // namespace minitx
