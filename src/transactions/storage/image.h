@@ -19,6 +19,8 @@ class Image {
   // Returns whether read and modify may access the range. If not, the range is being loaded or
   // repaired, and Participant::handle_image_progress is called when that has advanced.
   virtual bool load_range(uint64_t offset, uint64_t length) = 0;
+  // Returns true only if load_range would for every range.
+  virtual bool is_fully_loaded() const { return false; }
   // A hint that the range is about to be accessed. It need not lie inside the image.
   virtual void prefetch_range(uint64_t /*offset*/, uint64_t /*length*/) {}
   // Takes the page fault of a later write at `offset`. Changes no byte, and loads nothing.
@@ -27,6 +29,8 @@ class Image {
   virtual bool may_have_data(uint64_t /*offset*/, uint64_t /*length*/) const { return true; }
   // Precondition: load_range has returned true for the range.
   virtual ByteView read(uint64_t offset, uint64_t length) = 0;
+  // Returns the address of offset 0, for any number of reads under that precondition.
+  const char* get_data() { return read(0, 0).data(); }
   // Like read, and marks the range as changed since the last checkpoint.
   virtual char* modify(uint64_t offset, uint64_t length) = 0;
   // Overwrites a range, loaded or not. Log replay uses only this.

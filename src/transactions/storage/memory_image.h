@@ -45,6 +45,7 @@ class MemoryImage final : public Image {
   uint64_t get_size() const override { return size_; }
   void grow(uint64_t size) override;
   bool load_range(uint64_t offset, uint64_t length) override;
+  bool is_fully_loaded() const override { return unloaded_count_ == 0; }
   void prefetch_range(uint64_t offset, uint64_t length) override;
   void populate_page(uint64_t offset) override;
   bool may_have_data(uint64_t offset, uint64_t length) const override;

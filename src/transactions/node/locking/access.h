@@ -1,12 +1,11 @@
 // The conflict relation, which drives locks, dependencies and undo.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace minitx {
 
@@ -26,7 +25,7 @@ struct Access {
     return mask == nullptr ? 0xff : static_cast<uint8_t>(mask[address - offset]);
   }
 };
-using AccessList = absl::InlinedVector<Access, 4>;
+using AccessList = std::vector<Access>;
 
 // Returns the write of bit `bit_index`, counted from the byte at `offset`.
 inline Access make_bit_access(uint64_t offset, uint64_t bit_index) {

@@ -11,6 +11,7 @@ const Evaluation& Evaluator::evaluate_items(Request& request, bool respects_wait
   const size_t failed_compare_count = failed_positions.size();
   evaluation_.result =
       failed_compare_count == 0 ? Evaluation::Result::kSuccess : Evaluation::Result::kFailedCompare;
+  if (request.cost.allocated_bit_count == 0) return evaluation_;
 
   collect_demands(request);
   for (auto first = demands_.begin(); first != demands_.end();) {

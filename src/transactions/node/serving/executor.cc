@@ -57,10 +57,7 @@ Request* Executor::decode_prepare(InboundConnection& connection, const MessageBo
   Request& request = requests_.start_request();
   Prepare& prepare = request.prepare;
   if (!connection.get_channel().decode_body(body, prepare)) return nullptr;
-  // The cache misses of all items then overlap each other and the validation.
-  for (const PrepareItem& item : prepare.items) {
-    context_.state.get_image().prefetch_range(item.offset, item.length);
-  }
+  prefetch_items(prepare, context_.state.get_image());
   request.encoded_prepare = body.bytes;
   request.token = connection.get_token();
   request.arrival_time = body.arrival_time;

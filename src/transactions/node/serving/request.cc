@@ -12,6 +12,8 @@
 namespace minitx {
 namespace {
 
+constexpr uint32_t kCacheLineBytes = 64;
+
 // Calls `visitor(access, item)` for each access of `request`, in item order.
 template <typename Visitor>
 void visit_accesses(const Request& request, Visitor visitor) {
@@ -28,11 +30,17 @@ void visit_accesses(const Request& request, Visitor visitor) {
   }
 }
 
+void store_integer(char* target, uint64_t value) { std::memcpy(target, &value, sizeof(value)); }
+
 // `access` is a copy, so the compiler knows that no store changes it, and vectorizes the loop.
 void write_bits(char* target, const char* data, Access access) {
   if (access.mask == nullptr) {
     std::memcpy(target, data, access.length);
     return;
+  }
+  if (access.length == sizeof(uint64_t)) {
+    const uint64_t mask = load_item_word(access.mask);
+    return store_integer(target, (load_item_word(target) & ~mask) | (load_item_word(data) & mask));
   }
   for (size_t index = 0; index < access.length; ++index) {
     const char mask = access.mask[index];
@@ -40,18 +48,10 @@ void write_bits(char* target, const char* data, Access access) {
   }
 }
 
-uint64_t load_integer(const char* source) {
-  uint64_t value = 0;
-  std::memcpy(&value, source, sizeof(value));
-  return value;
-}
-
-void store_integer(char* target, uint64_t value) { std::memcpy(target, &value, sizeof(value)); }
-
 UndoItem make_undo_item(const Access& access, uint64_t operand, const char* current_bytes) {
   UndoItem item{.offset = access.offset, .mode = access.mode, .operand = operand};
   if (access.mode != AccessMode::kWrite) {
-    item.previous_value = load_integer(current_bytes);
+    item.previous_value = load_item_word(current_bytes);
   } else {
     item.previous_data.assign(current_bytes, access.length);
     if (access.mask != nullptr) item.mask.assign(access.mask, access.length);
@@ -105,41 +105,63 @@ void fill_vote_reply(const Request& vote, NodeId node_id, bool include_reads, Re
   if (include_reads) reply.data = vote.reads;
 }
 
+void prefetch_items(const Prepare& prepare, Image& image) {
+  const char* image_data = image.get_data();
+  const uint64_t image_bytes = image.get_size();
+  for (const PrepareItem& item : prepare.items) {
+    if (item.kind != ItemKind::kCompare || item.length > kCacheLineBytes) {
+      image.prefetch_range(item.offset, item.length);
+    } else if (item.offset < image_bytes) {
+      __builtin_prefetch(image_data + item.offset);
+    }
+  }
+}
+
 bool load_items(Request& request, Image& image) {
   bool is_loaded = true;
-  for (const PrepareItem& item : request.prepare.items) {
-    if (is_data_map_read(item) || item.kind == ItemKind::kIndirectRead) continue;
-    is_loaded = image.load_range(item.offset, item.length) && is_loaded;
+  if (!image.is_fully_loaded()) {
+    for (const PrepareItem& item : request.prepare.items) {
+      if (is_data_map_read(item) || item.kind == ItemKind::kIndirectRead) continue;
+      is_loaded = image.load_range(item.offset, item.length) && is_loaded;
+    }
   }
   return is_loaded && (!request.cost.has_indirect_read ||
                        request.indirect_reads.resolve_items(request.prepare, image));
 }
 
 Access get_item_access(const PrepareItem& item) {
-  AccessMode mode = is_modification(item.kind) ? AccessMode::kWrite : AccessMode::kRead;
-  if (item.kind == ItemKind::kAdd) mode = AccessMode::kAdd;
-  if (item.kind == ItemKind::kMaximize) mode = AccessMode::kMaximize;
+  using enum AccessMode;
+  // By ItemKind.
+  static constexpr std::array kModes = {kRead, kRead, kWrite, kAdd, kMaximize, kWrite, kRead};
+  static_assert(kModes.size() == static_cast<size_t>(ItemKind::kIndirectRead) + 1);
+  const AccessMode mode = kModes[static_cast<size_t>(item.kind)];
   return {item.offset, item.length, mode, item.mask.empty() ? nullptr : item.mask.data()};
 }
 
 void collect_accesses(Request& request) {
-  request.accesses.clear();
   request.access_masks.clear();
-  visit_accesses(request, [&](const Access& access, const PrepareItem& item) {
-    if (!request.cost.has_indirect_read || !is_read(item.kind)) request.accesses.push_back(access);
-  });
-  for (const auto [offset, length] : request.indirect_reads.get_ranges()) {
-    if (length > 0) request.accesses.push_back({offset, length, AccessMode::kRead});
+  if (request.allocations.empty() && !request.cost.has_indirect_read) {
+    request.accesses.resize(request.prepare.items.size());
+    std::ranges::transform(request.prepare.items, request.accesses.begin(), get_item_access);
+  } else {
+    request.accesses.clear();
+    visit_accesses(request, [&](const Access& access, const PrepareItem& item) {
+      if (!request.cost.has_indirect_read || !is_read(item.kind))
+        request.accesses.push_back(access);
+    });
+    for (const auto [offset, length] : request.indirect_reads.get_ranges()) {
+      if (length > 0) request.accesses.push_back({offset, length, AccessMode::kRead});
+    }
   }
   merge_accesses(request.accesses, request.access_masks);
 }
 
 void find_failed_compares(const Prepare& prepare, Image& image, std::vector<uint32_t>& positions) {
-  for (uint32_t position = 0; position < prepare.items.size(); ++position) {
-    const PrepareItem& item = prepare.items[position];
+  const char* image_data = image.get_data();
+  for (const PrepareItem& item : prepare.items) {
     if (item.kind == ItemKind::kCompare &&
-        !is_compare_satisfied(item.data, item.mask, image.read(item.offset, item.length))) {
-      positions.push_back(position);
+        !is_compare_satisfied(item.data, item.mask, {image_data + item.offset, item.length})) {
+      positions.push_back(&item - prepare.items.data());
     }
   }
 }
@@ -169,9 +191,9 @@ void apply_modifications(const Request& request, Image& image, CommitRecord& rec
       record.undo_items.push_back(make_undo_item(access, item.operand, target));
     }
     if (access.mode == AccessMode::kAdd) {
-      store_integer(target, load_integer(target) + item.operand);
+      store_integer(target, load_item_word(target) + item.operand);
     } else if (access.mode == AccessMode::kMaximize) {
-      store_integer(target, std::max(load_integer(target), item.operand));
+      store_integer(target, std::max(load_item_word(target), item.operand));
     } else {
       write_bits(target, item.kind == ItemKind::kAllocate ? access.mask : item.data.data(), access);
     }
@@ -183,7 +205,7 @@ ImageWrite revert_modification(const UndoItem& item, Image& image) {
   const Access access = get_undo_access(item);
   char* target = image.modify(access.offset, access.length);
   if (item.mode == AccessMode::kAdd) {
-    store_integer(target, load_integer(target) - item.operand);
+    store_integer(target, load_item_word(target) - item.operand);
   } else if (item.mode == AccessMode::kMaximize) {
     store_integer(target, item.previous_value);
   } else {

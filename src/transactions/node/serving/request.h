@@ -64,6 +64,8 @@ void restore_vote(const NodeState::OpenVote& open_vote, NodeId node_id, Request&
 // Sets the vector and the vote summary of `reply`, and its data if `include_reads`.
 void fill_vote_reply(const Request& vote, NodeId node_id, bool include_reads, Reply& reply);
 
+// Makes the cache misses of all items overlap each other. `prepare` need not be valid.
+void prefetch_items(const Prepare& prepare, Image& image);
 // Starts loading every range of `request`, and returns whether all are accessible. Resolves its
 // indirect reads.
 bool load_items(Request& request, Image& image);

@@ -10,14 +10,17 @@ namespace {
 bool has_valid_participants(const Prepare& prepare, NodeId node_id, Token token,
                             const DurabilityTable& durability) {
   const ParticipantList& participants = prepare.participants;
-  for (size_t index = 0; index < participants.size(); ++index) {
-    if (!durability.is_known_ballot(participants[index].node_id, participants[index].token) ||
-        (index > 0 && participants[index - 1].node_id >= participants[index].node_id)) {
+  NodeId min_node_id = 0;
+  bool has_own_token = false;
+  for (const ParticipantToken& participant : participants) {
+    if (participant.node_id < min_node_id ||
+        !durability.is_known_ballot(participant.node_id, participant.token)) {
       return false;
     }
+    min_node_id = participant.node_id + 1;
+    has_own_token |= participant.node_id == node_id && participant.token == token;
   }
-  const std::optional<size_t> own_index = find_participant(participants, node_id);
-  return own_index && participants[*own_index].token == token;
+  return has_own_token;
 }
 
 bool has_valid_reservation(const Prepare& prepare, uint64_t node_bytes) {
@@ -26,12 +29,13 @@ bool has_valid_reservation(const Prepare& prepare, uint64_t node_bytes) {
 }
 
 bool has_valid_layout(const PrepareItem& item, bool is_update) {
-  if (item.kind == ItemKind::kIndirectRead) return item.offset == 0 && item.mask.empty();
-  const bool has_data = item.kind == ItemKind::kCompare || item.kind == ItemKind::kWrite;
-  const bool is_integer = item.kind == ItemKind::kAdd || item.kind == ItemKind::kMaximize;
-  return item.data.size() == (has_data ? item.length : 0) && (has_data || item.mask.empty()) &&
-         (!is_integer || item.length == sizeof(uint64_t)) &&
-         (is_update || !is_modification(item.kind));
+  if (item.kind == ItemKind::kCompare) return item.data.size() == item.length;
+  if (item.kind == ItemKind::kWrite) return item.data.size() == item.length && is_update;
+  if (!item.mask.empty()) return false;
+  if (item.kind == ItemKind::kIndirectRead) return item.offset == 0;
+  if (!item.data.empty()) return false;
+  if (item.kind == ItemKind::kRead) return true;
+  return is_update && (item.kind == ItemKind::kAllocate || item.length == sizeof(uint64_t));
 }
 
 bool has_valid_indirect_reads(const Prepare& prepare) {
@@ -72,13 +76,15 @@ Status validate_prepare(const Prepare& prepare, NodeId node_id, Token token, uin
   ItemValidator validator;
   bool has_indirect_read = false;
   for (const PrepareItem& item : prepare.items) {
-    MINITX_RETURN_IF_ERROR(validator.validate_item({.kind = item.kind,
-                                                    .node_id = node_id,
-                                                    .offset = item.offset,
-                                                    .length = item.length,
-                                                    .operand = item.operand,
-                                                    .mask_length = item.mask.size()},
-                                                   node_bytes));
+    if (!validator.accept_item(item, item.mask.size(), node_bytes)) [[unlikely]] {
+      return validator.describe_rejection({.kind = item.kind,
+                                           .node_id = node_id,
+                                           .offset = item.offset,
+                                           .length = item.length,
+                                           .operand = item.operand,
+                                           .mask_length = item.mask.size()},
+                                          node_bytes);
+    }
     is_well_formed = is_well_formed && has_valid_layout(item, prepare.is_update);
     has_indirect_read |= item.kind == ItemKind::kIndirectRead;
   }

@@ -11,6 +11,7 @@ Access get_undo_access(const UndoItem& item) {
 
 void SpeculativeCommits::collect_changes(Entry& entry) {
   AccessList accesses;
+  accesses.reserve(entry.commit.undo_items.size());
   absl::flat_hash_map<uint64_t, size_t> change_indexes;  // By the offset of a maximized integer.
   entry.changes.reserve(entry.commit.undo_items.size());
   for (UndoItem& item : entry.commit.undo_items) {
