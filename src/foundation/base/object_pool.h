@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace minitx {
 
 // An object whose buffers are larger than this is not worth keeping.
@@ -19,6 +21,7 @@ class ObjectPool {
     if (objects_.empty()) return std::make_unique<T>(std::forward<Arguments>(arguments)...);
     std::unique_ptr<T> object = std::move(objects_.back());
     objects_.pop_back();
+    if (!objects_.empty()) prefetch_bytes(objects_.back().get(), sizeof(T));
     return object;
   }
 

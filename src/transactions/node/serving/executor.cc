@@ -401,9 +401,7 @@ void Executor::cast_vote(Request& request) {
   enter_stage(request, Request::Stage::kVoted);
   locks_.acquire_locks(request, context_.scheduler.get_time());
   report_resumed_requests();
-  auto vote = replies_.create_reply(request.get_id(), Verdict::kYes);
-  fill_vote_reply(request, context_.node_id, true, *vote);
-  replies_.send_reply(request.token, std::move(vote), get_success_condition(request, context_));
+  replies_.send_vote(request, get_success_condition(request, context_));
 }
 
 // Precondition: `request` has one participant.

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace minitx {
 namespace {
 
 // A smaller lag of a client's start times is not reported, which keeps most replies short.
 constexpr Duration kMaxStartTimeLag = 10ms;
+// In replies. The data of a reply is prefetched at half of this distance.
+constexpr size_t kPrefetchDistance = 4;
 
 }  // namespace
 
@@ -15,13 +19,16 @@ void ReplyQueue::record_start_time(InboundConnection& connection, Duration start
   latest_start_time_ = std::max(latest_start_time_, start_time);
 }
 
-void ReplyQueue::count_held_bytes(const HeldReply& held_reply, int sign) {
-  const size_t byte_count =
-      sizeof(held_reply) + (held_reply.reply ? sizeof(Reply) + held_reply.reply->data.size() : 0);
-  held_bytes_ += sign * byte_count;
-  if (InboundConnection* connection = find_connection(connections_, held_reply.token)) {
-    connection->held_reply_bytes += sign * byte_count;
-  }
+size_t ReplyQueue::get_memory_bytes(const PendingReply& pending) {
+  return sizeof(HeldReply) + sizeof(pending) +
+         (pending.reply ? sizeof(Reply) + pending.reply->data.size() : pending.packed_data.size());
+}
+
+void ReplyQueue::compute_proofs(Lsn persisted_lsn) {
+  proofs_ = {persisted_lsn, context_.prove_watermark(context_.node_id).persistence_proof,
+             context_.prover.prove_position(context_.node_id, persisted_lsn,
+                                            context_.log.find_digest(persisted_lsn),
+                                            context_.state.get_failure_log())};
 }
 
 std::unique_ptr<Reply> ReplyQueue::create_reply(const AttemptId& attempt_id, Verdict verdict) {
@@ -41,72 +48,125 @@ std::unique_ptr<Reply> ReplyQueue::create_reply(const AttemptId& attempt_id, Ver
 }
 
 void ReplyQueue::send_reply(Token token, std::unique_ptr<Reply> reply,
-                            const ReplyCondition& condition, DataParts data_parts) {
-  const Lsn local_lsn = find_point_lsn(reply->vector, context_.node_id);
-  const Lsn required_lsn =
-      std::max(condition.persisted_lsn, condition.await_persistence ? local_lsn : 0);
-  const ReadTicket read_ticket = condition.await_confirmation ? context_.log.register_read() : 0;
-  HeldReply held_reply{local_lsn,         token,           read_ticket, condition.timing,
-                       reply->attempt_id, std::move(reply)};
-  if (required_lsn > context_.get_persisted_lsn()) {
-    held_reply.lsn = required_lsn;
-    hold_reply(awaiting_persistence_, std::move(held_reply), data_parts);
-  } else {
-    send_when_replicated(std::move(held_reply), data_parts);
-  }
+                            const ReplyCondition& condition) {
+  send_general_reply(token, std::move(reply), condition, {});
 }
 
 void ReplyQueue::send_commit(Request& request, std::vector<VoteSummary> votes,
                              const ReplyCondition& condition, DataParts data_parts) {
-  // The only point of such an update is its own record.
-  if (request.prepare.is_update && condition.await_persistence && request.vector.size() == 1 &&
-      votes.empty() && request.reads.empty()) {
-    return hold_reply(
-        awaiting_persistence_,
-        {request.vector.front().lsn, request.token, 0, condition.timing, request.get_id(), nullptr},
-        {});
-  }
+  if (has_plain_reply(request))
+    return send_plain_reply(request, Verdict::kCommitted, condition, data_parts);
   std::unique_ptr<Reply> reply = create_reply(request.get_id(), Verdict::kCommitted);
   reply->votes = std::move(votes);
   reply->vector = request.vector;
   reply->skipped_reads = request.indirect_reads.get_skipped_reads();
   if (!request.reads.empty()) reply->data.swap(request.reads);
-  send_reply(request.token, std::move(reply), condition, data_parts);
+  send_general_reply(request.token, std::move(reply), condition, data_parts);
 }
 
-ReplyQueue::Queue::iterator ReplyQueue::find_position(Queue& queue, Lsn lsn) {
-  return std::partition_point(queue.begin(), queue.end(),
-                              [&](const HeldReply& other) { return other.lsn < lsn; });
+void ReplyQueue::send_vote(const Request& vote, const ReplyCondition& condition) {
+  if (has_plain_reply(vote)) return send_plain_reply(vote, Verdict::kYes, condition, {});
+  std::unique_ptr<Reply> reply = create_reply(vote.get_id(), Verdict::kYes);
+  fill_vote_reply(vote, context_.node_id, true, *reply);
+  send_reply(vote.token, std::move(reply), condition);
 }
 
-void ReplyQueue::hold_reply(Queue& queue, HeldReply&& held_reply, DataParts data_parts) {
-  for (const ByteView part : data_parts) held_reply.reply->data += part;
-  count_held_bytes(held_reply, 1);
-  if (queue.empty() || queue.back().lsn <= held_reply.lsn) {
-    queue.push_back(std::move(held_reply));
-  } else {
-    const auto position = find_position(queue, held_reply.lsn + 1);
-    queue.insert(position, std::move(held_reply));
-  }
+bool ReplyQueue::has_plain_reply(const Request& request) const {
+  const DependencyVector& vector = request.vector;
+  return request.allocations.empty() && request.cost.read_bytes <= kMaxPackedInputBytes &&
+         (vector.empty() || (vector.size() == 1 && vector.front().node_id == context_.node_id));
 }
 
-void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_parts) {
-  InboundConnection* connection = find_connection(connections_, held_reply.token);
+void ReplyQueue::send_plain_reply(const Request& request, Verdict verdict,
+                                  const ReplyCondition& condition, DataParts data_parts) {
+  std::unique_ptr<PendingReply> pending = pending_pool_.take_object();
+  const Point local_point = request.vector.empty() ? Point() : request.vector.front();
+  pending->token = request.token;
+  pending->attempt_id = request.get_id();
+  pending->verdict = verdict;
+  pending->local_lsn = local_point.lsn;
+  pending->origin_time = local_point.origin_time;
+  pending->vote_lsn = request.vote_lsn;
+  pending->skipped_reads = request.indirect_reads.get_skipped_reads();
+  const ByteView reads = request.reads;
+  submit_reply(std::move(pending), condition,
+               packer_.pack_data(reads.empty() ? data_parts : DataParts(&reads, 1)));
+}
+
+void ReplyQueue::send_general_reply(Token token, std::unique_ptr<Reply> reply,
+                                    const ReplyCondition& condition, DataParts data_parts) {
+  std::unique_ptr<PendingReply> pending = pending_pool_.take_object();
+  pending->token = token;
+  pending->attempt_id = reply->attempt_id;
+  pending->verdict = reply->verdict;
+  pending->local_lsn = find_point_lsn(reply->vector, context_.node_id);
+  pending->reply = std::move(reply);
+  submit_reply(std::move(pending), condition, data_parts);
+}
+
+void ReplyQueue::submit_reply(std::unique_ptr<PendingReply> pending,
+                              const ReplyCondition& condition, DataParts data_parts) {
+  InboundConnection* connection = find_connection(connections_, pending->token);
   if (connection == nullptr) return;
-  if (held_reply.lsn > context_.log.get_replicated_lsn() &&
-      is_rule_enabled(SafetyRule::kReplicateBeforeReply)) {
-    hold_reply(awaiting_replication_, std::move(held_reply), data_parts);
-    return;
+  pending->read_ticket = condition.await_confirmation ? context_.log.register_read() : 0;
+  pending->timing = condition.timing;
+  pending->packed_data.clear();
+  const Lsn required_lsn =
+      std::max(condition.persisted_lsn, condition.await_persistence ? pending->local_lsn : 0);
+  advance_reply(*connection, std::move(pending), required_lsn, data_parts);
+}
+
+ReplyQueue::Queue::iterator ReplyQueue::find_position(Queue& queue, uint64_t position) {
+  return std::ranges::lower_bound(queue, position, {}, &HeldReply::awaited_position);
+}
+
+void ReplyQueue::advance_reply(InboundConnection& connection, std::unique_ptr<PendingReply> pending,
+                               Lsn required_persisted_lsn, DataParts data_parts) {
+  Queue* queue = nullptr;
+  uint64_t position = 0;
+  if (required_persisted_lsn > context_.get_persisted_lsn()) {
+    queue = &awaiting_persistence_;
+    position = required_persisted_lsn;
+  } else if (pending->local_lsn != 0 && pending->local_lsn > context_.log.get_replicated_lsn() &&
+             is_rule_enabled(SafetyRule::kReplicateBeforeReply)) {
+    queue = &awaiting_replication_;
+    position = pending->local_lsn;
+  } else if (pending->read_ticket != 0 && !context_.log.is_read_confirmed(pending->read_ticket) &&
+             is_rule_enabled(SafetyRule::kReadConfirmation)) {
+    queue = &awaiting_confirmation_;
+    position = std::exchange(pending->read_ticket, 0);
+  } else {
+    transmit_reply(connection, *pending, data_parts);
+    const size_t buffer_bytes = pending->packed_data.capacity();
+    return pending_pool_.recycle_object(std::move(pending), buffer_bytes);
   }
-  if (held_reply.read_ticket != 0 && is_rule_enabled(SafetyRule::kReadConfirmation) &&
-      !context_.log.is_read_confirmed(held_reply.read_ticket)) {
-    held_reply.lsn = held_reply.read_ticket;  // It is replicated, so the ticket orders the queue.
-    hold_reply(awaiting_confirmation_, std::move(held_reply), data_parts);
-    return;
+  for (const ByteView part : data_parts)
+    (pending->reply ? pending->reply->data : pending->packed_data) += part;
+  held_bytes_ += get_memory_bytes(*pending);
+  connection.held_reply_bytes += get_memory_bytes(*pending);
+  if (queue->empty() || queue->back().awaited_position <= position) {
+    queue->push_back({position, std::move(pending)});
+  } else {
+    queue->insert(find_position(*queue, position + 1), {position, std::move(pending)});
   }
-  if (!held_reply.reply)
-    held_reply.reply = create_reply(held_reply.attempt_id, Verdict::kCommitted);
-  Reply& reply = *held_reply.reply;
+}
+
+Reply& ReplyQueue::expand_plain_reply(const PendingReply& pending) {
+  Reply& reply = plain_reply_;
+  reply.attempt_id = pending.attempt_id;
+  reply.verdict = pending.verdict;
+  reply.skipped_reads = pending.skipped_reads;
+  reply.votes.clear();
+  if (pending.verdict == Verdict::kYes)
+    reply.votes.push_back({context_.node_id, pending.vote_lsn, {}});
+  reply.vector.clear();
+  const Point point{context_.node_id, pending.local_lsn, pending.origin_time};
+  if (point.lsn != 0 && !context_.get_durability().is_persisted(point))
+    reply.vector.push_back(point);
+  return reply;
+}
+
+Reply& ReplyQueue::prune_reply(Reply& reply) {
   const DurabilityTable& durability = context_.get_durability();
   if (has_logged_votes(reply)) {
     for (const Point& point : reply.vector) {
@@ -115,39 +175,43 @@ void ReplyQueue::send_when_replicated(HeldReply&& held_reply, DataParts data_par
     }
   }
   durability.prune_vector(reply.vector);
-  add_persisted_lsn(*connection, reply);
+  return reply;
+}
+
+void ReplyQueue::transmit_reply(InboundConnection& connection, PendingReply& pending,
+                                DataParts data_parts) {
+  Reply& reply = pending.reply ? prune_reply(*pending.reply) : expand_plain_reply(pending);
+  add_persisted_lsn(connection, reply);
   // A client knows its own id, which is random and so the longest field.
-  if (connection->is_client() && reply.attempt_id.client_id == connection->get_client_id()) {
+  if (connection.is_client() && reply.attempt_id.client_id == connection.get_client_id()) {
     reply.attempt_id.client_id = 0;
   }
   reply.latest_start_time = {};
-  if (connection->is_client() &&
-      latest_start_time_ - connection->known_start_time > kMaxStartTimeLag) {
-    reply.latest_start_time = connection->known_start_time = latest_start_time_;
+  if (connection.is_client() &&
+      latest_start_time_ - connection.known_start_time > kMaxStartTimeLag) {
+    reply.latest_start_time = connection.known_start_time = latest_start_time_;
   }
-  const ByteView own_data = reply.data;
+  const ByteView own_data = pending.reply ? reply.data : pending.packed_data;
   if (data_parts.empty() && !own_data.empty()) data_parts = {&own_data, 1};
-  if (reply.verdict != Verdict::kRefused) data_parts = packer_.pack_data(data_parts);
-  connection->get_channel().send_reply(reply, data_parts);
-  if (const ReplyTiming& timing = held_reply.timing; timing.histogram != nullptr) {
+  if (pending.reply && reply.verdict != Verdict::kRefused)
+    data_parts = packer_.pack_data(data_parts);
+  connection.get_channel().send_reply(reply, data_parts);
+  if (const ReplyTiming& timing = pending.timing; timing.histogram != nullptr) {
     timing.histogram->add_sample(context_.scheduler.get_time() - timing.arrival_time);
   }
-  if (const Lsn lsn = find_point_lsn(reply.vector, context_.node_id); lsn > reply.persisted_lsn) {
-    watches_.emplace(lsn, held_reply.token);
-  }
-  pool_.recycle_object(std::move(held_reply.reply), reply.data.capacity());
+  if (pending.local_lsn > reply.persisted_lsn) watches_.emplace(pending.local_lsn, pending.token);
+  if (pending.reply) pool_.recycle_object(std::move(pending.reply), reply.data.capacity());
 }
 
 void ReplyQueue::expedite_vote(const AttemptId& attempt_id, Lsn lsn) {
   Queue& queue = awaiting_persistence_;
-  for (auto entry = find_position(queue, lsn); entry != queue.end() && entry->lsn == lsn; ++entry) {
-    if (entry->attempt_id != attempt_id || !entry->reply || entry->reply->verdict != Verdict::kYes)
+  for (auto entry = find_position(queue, lsn);
+       entry != queue.end() && entry->awaited_position == lsn; ++entry) {
+    if (entry->pending->attempt_id != attempt_id || entry->pending->verdict != Verdict::kYes)
       continue;
-    HeldReply held_reply = std::move(*entry);
+    std::unique_ptr<PendingReply> pending = std::move(entry->pending);
     queue.erase(entry);
-    count_held_bytes(held_reply, -1);
-    send_when_replicated(std::move(held_reply));
-    return;
+    return release_reply(std::move(pending));
   }
 }
 
@@ -165,23 +229,33 @@ void ReplyQueue::send_watermark(InboundConnection& connection) {
   connection.get_channel().send(watermark);
 }
 
-void ReplyQueue::release_replies(Queue& queue, Lsn end_lsn) {
-  while (!queue.empty() && queue.front().lsn <= end_lsn) {
-    count_held_bytes(queue.front(), -1);
-    send_when_replicated(std::move(queue.front()));
+void ReplyQueue::release_reply(std::unique_ptr<PendingReply> pending) {
+  const size_t memory_bytes = get_memory_bytes(*pending);
+  held_bytes_ -= memory_bytes;
+  if (InboundConnection* connection = find_connection(connections_, pending->token)) {
+    connection->held_reply_bytes -= memory_bytes;
+    advance_reply(*connection, std::move(pending), /*required_persisted_lsn=*/0, {});
+  }
+}
+
+void ReplyQueue::release_replies(Queue& queue, uint64_t last_position) {
+  for (size_t count = queue.size(); count > 0 && queue.front().awaited_position <= last_position;
+       --count) {
+    if (count > kPrefetchDistance) {
+      prefetch_bytes(queue[kPrefetchDistance].pending.get(), sizeof(PendingReply));
+      prefetch_bytes(queue[kPrefetchDistance / 2].pending->packed_data.data(), 2 * kCacheLineBytes);
+    }
+    std::unique_ptr<PendingReply> pending = std::move(queue.front().pending);
     queue.pop_front();
+    release_reply(std::move(pending));
   }
 }
 
 void ReplyQueue::handle_log_progress() {
   const Lsn persisted_lsn = context_.get_persisted_lsn();
   while (!awaiting_confirmation_.empty() &&
-         context_.log.is_read_confirmed(awaiting_confirmation_.front().read_ticket)) {
-    HeldReply held_reply = std::move(awaiting_confirmation_.front());
-    awaiting_confirmation_.pop_front();
-    count_held_bytes(held_reply, -1);
-    held_reply.lsn = held_reply.read_ticket = 0;
-    send_when_replicated(std::move(held_reply));
+         context_.log.is_read_confirmed(awaiting_confirmation_.front().awaited_position)) {
+    release_replies(awaiting_confirmation_, awaiting_confirmation_.front().awaited_position);
   }
   release_replies(awaiting_replication_, context_.log.get_replicated_lsn());
   release_replies(awaiting_persistence_, persisted_lsn);

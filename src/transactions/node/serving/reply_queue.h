@@ -41,12 +41,13 @@ class ReplyQueue {
 
   // Returns an otherwise empty reply for send_reply.
   std::unique_ptr<Reply> create_reply(const AttemptId& attempt_id, Verdict verdict);
-  // `data_parts`, if any, replace the reply's data. They are copied once if it can leave now.
-  void send_reply(Token token, std::unique_ptr<Reply> reply, const ReplyCondition& condition = {},
-                  DataParts data_parts = {});
+  void send_reply(Token token, std::unique_ptr<Reply> reply, const ReplyCondition& condition = {});
   // Sends Verdict::kCommitted for a request with one participant, and takes its reads.
+  // `data_parts`, if any, replace those. They are copied once if the reply can leave now.
   void send_commit(Request& request, std::vector<VoteSummary> votes,
                    const ReplyCondition& condition, DataParts data_parts);
+  // Sends Verdict::kYes to the client of `vote`.
+  void send_vote(const Request& vote, const ReplyCondition& condition);
   // Cancels await_persistence of the attempt's yes vote, whose local point is `lsn`.
   void expedite_vote(const AttemptId& attempt_id, Lsn lsn);
   // Sends a Watermark once `lsn` is persisted.
@@ -57,13 +58,9 @@ class ReplyQueue {
   void add_persisted_lsn(InboundConnection& connection, Message& message) {
     const Lsn lsn = message.persisted_lsn = context_.get_persisted_lsn();
     const bool is_new = std::exchange(connection.reported_lsn, lsn) != lsn;
-    message.persistence_proof = is_new && connection.is_client()
-                                    ? context_.prove_watermark(context_.node_id).persistence_proof
-                                    : 0;
-    message.position_proof = is_new ? context_.prover.prove_position(
-                                          context_.node_id, lsn, context_.log.find_digest(lsn),
-                                          context_.state.get_failure_log())
-                                    : 0;
+    if (is_new && proofs_.persisted_lsn != lsn) compute_proofs(lsn);
+    message.persistence_proof = is_new && connection.is_client() ? proofs_.persistence_proof : 0;
+    message.position_proof = is_new ? proofs_.position_proof : 0;
   }
   // Later replies tell the start time of this prepare to the clients whose clocks are behind.
   void record_start_time(InboundConnection& connection, Duration start_time);
@@ -73,25 +70,50 @@ class ReplyQueue {
   size_t get_held_bytes() const { return held_bytes_; }
 
  private:
-  struct HeldReply {
-    Lsn lsn;
-    Token token;
-    ReadTicket read_ticket;  // 0 unless the reply awaits the confirmation of a read.
+  // Nearly every reply is plain: a commit or a vote without allocations, remote points or bulk
+  // data. These fields describe it in a third of the memory of a Reply and its buffers, which
+  // matters with a thousand replies per sync.
+  struct PendingReply {
+    Token token = 0;
+    ReadTicket read_ticket = 0;  // 0 unless the reply awaits the confirmation of a read.
     ReplyTiming timing;
     AttemptId attempt_id;
-    // Null for a commit without results that awaits only the persistence of its own record. Most
-    // replies are such, and hundreds of objects per sync would leave the CPU's cache.
+    Verdict verdict = Verdict::kCommitted;
+    Lsn local_lsn = 0;  // Of its point on this node, or 0.
+    // If this is null, the reply is plain, and has the remaining fields.
     std::unique_ptr<Reply> reply;
+    TimePoint origin_time;
+    Lsn vote_lsn = 0;
+    uint64_t skipped_reads = 0;
+    Bytes packed_data;
   };
-  // By `lsn`. Nearly every insertion is at the end.
+  struct HeldReply {
+    uint64_t awaited_position;  // An LSN or a read ticket.
+    std::unique_ptr<PendingReply> pending;
+  };
+  // By position. Nearly every insertion is at or near the end.
   using Queue = std::deque<HeldReply>;
 
-  // `sign` is 1 when the reply enters a queue, and -1 when it leaves.
-  void count_held_bytes(const HeldReply& held_reply, int sign);
-  static Queue::iterator find_position(Queue& queue, Lsn lsn);
-  void hold_reply(Queue& queue, HeldReply&& held_reply, DataParts data_parts);
-  void release_replies(Queue& queue, Lsn end_lsn);
-  void send_when_replicated(HeldReply&& held_reply, DataParts data_parts = {});
+  static size_t get_memory_bytes(const PendingReply& pending);
+  static Queue::iterator find_position(Queue& queue, uint64_t position);
+  bool has_plain_reply(const Request& request) const;
+  void send_plain_reply(const Request& request, Verdict verdict, const ReplyCondition& condition,
+                        DataParts data_parts);
+  void send_general_reply(Token token, std::unique_ptr<Reply> reply,
+                          const ReplyCondition& condition, DataParts data_parts);
+  // In these three, `data_parts`, if any, replace the data of `pending`.
+  void submit_reply(std::unique_ptr<PendingReply> pending, const ReplyCondition& condition,
+                    DataParts data_parts);
+  // Holds the reply in the queue of its first unmet condition, or sends it.
+  void advance_reply(InboundConnection& connection, std::unique_ptr<PendingReply> pending,
+                     Lsn required_persisted_lsn, DataParts data_parts);
+  void transmit_reply(InboundConnection& connection, PendingReply& pending, DataParts data_parts);
+  // Both omit the persisted points.
+  Reply& expand_plain_reply(const PendingReply& pending);
+  Reply& prune_reply(Reply& reply);
+  void release_reply(std::unique_ptr<PendingReply> pending);
+  void release_replies(Queue& queue, uint64_t last_position);
+  void compute_proofs(Lsn persisted_lsn);
   void send_watermark(InboundConnection& connection);
 
   PrimaryContext& context_;
@@ -102,7 +124,10 @@ class ReplyQueue {
   size_t held_bytes_ = 0;
   Duration latest_start_time_{};
   ObjectPool<Reply> pool_;
+  ObjectPool<PendingReply> pending_pool_;
+  Reply plain_reply_;
   ReplyPacker packer_;
+  Watermark proofs_;  // Of the last persisted LSN that was sent.
   absl::btree_set<std::pair<Lsn, Token>> watches_;
 };
 

@@ -6,13 +6,12 @@
 
 #include "base/data_map.h"
 #include "base/errors.h"
+#include "base/prefetch.h"
 #include "protocol/item_validation.h"
 #include "protocol/vote_tally.h"
 
 namespace minitx {
 namespace {
-
-constexpr uint32_t kCacheLineBytes = 64;
 
 // Calls `visitor(access, item)` for each access of `request`, in item order.
 template <typename Visitor>
