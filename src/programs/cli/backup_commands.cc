@@ -77,12 +77,7 @@ Status run_backup(BackupCommandOptions options) {
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   const absl::Time start_time = absl::Now();
   const auto get_seconds = [&] { return absl::ToDoubleSeconds(absl::Now() - start_time); };
-  options.backup.report_progress = [&](const BackupProgress& progress) {
-    fmt::print(stderr, "copied {:.1f} of {}, {} at {}/s\n", progress.copied_node_count,
-               format_count(progress.node_count, "node"),
-               format_approximate_size(progress.received_bytes),
-               format_approximate_size(progress.received_bytes / get_seconds()));
-  };
+  options.backup.report_progress = make_copy_progress_printer();
   const std::string& directory = options.backup.output_directory;
   MINITX_ASSIGN_OR_RETURN(const Catalog catalog, copy_cluster(config, options.backup));
   const double copy_seconds = get_seconds();

@@ -28,4 +28,14 @@ void ProgressPrinter::print_if_due() {
   write_diagnostic(line);
 }
 
+std::function<void(const BackupProgress&)> make_copy_progress_printer() {
+  return [start_time = absl::Now()](const BackupProgress& progress) {
+    const double seconds = absl::ToDoubleSeconds(absl::Now() - start_time);
+    fmt::print(stderr, "copied {:.1f} of {}, {} at {}/s\n", progress.copied_node_count,
+               format_count(progress.node_count, "node"),
+               format_approximate_size(progress.received_bytes),
+               format_approximate_size(progress.received_bytes / seconds));
+  };
+}
+
 }  // namespace minitx::cli

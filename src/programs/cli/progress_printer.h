@@ -3,6 +3,7 @@
 
 #include <absl/time/clock.h>
 
+#include "backup/backup_job.h"
 #include "backup/parallel_jobs.h"
 #include "cli/cluster_options.h"
 
@@ -31,5 +32,8 @@ class ProgressPrinter {
   const absl::Time start_time_ = absl::Now();
   absl::Time print_time_ = start_time_;
 };
+
+// Prints the nodes and bytes that a backup has copied, and the rate since this call.
+std::function<void(const BackupProgress&)> make_copy_progress_printer();
 
 }  // namespace minitx::cli

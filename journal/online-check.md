@@ -1,0 +1,51 @@
+# Checking the file system while clients run
+
+## Problem
+
+`fs check` read the nodes one range at a time, so any update during the scan could show as damage. It also kept every inode and entry in
+one process: 200 MB for 846,000 files.
+
+## A consistent state
+
+| Option | Verdict |
+|---|---|
+| Scan the live nodes, and confirm each problem in one minitransaction | Not built. An orphan or a leaked block is the absence of a pointer anywhere, which no bounded read confirms. |
+| The primaries keep old pages from a marker on | Not built. Their memory would grow with the length of the check, the commit path would copy pages, and a failover would lose the snapshot. |
+| Restore a backup into a loopback cluster | Not built. It needs the memory of the whole cluster on one host. |
+| Take the [cut of a backup](backup-cut.md), and recover it into files | Chosen. The servers are unchanged, and a stored backup can be checked too. It costs temporary disk space for all data, file contents included. |
+
+The snapshot is a read-only `Client`, so the check does not know which of the two it reads.
+
+Replaying each node's copy is not enough. `BackupState` also does what the restored nodes would do together, and the simulator compares its bytes with every
+cluster that it restores:
+
+| Step left out | Seeds of the `backup` profile that fail |
+|---|---|
+| Commit the votes that are open at the cut | 90 of 200 |
+| Undo the commits that a failure before the cut has lost | 34 of 600 |
+| None | 0 of 1,000 |
+
+The copy is in a directory that a child process removes when a pipe closes. A signal handler would not cover SIGKILL, and the copy can be terabytes.
+
+## Bounded memory
+
+Each cross-check is a join by address: entries and references with inodes, and used units with bitmap words. The scan feeds four external
+sorts of 16 MiB each, and one pass joins them. Arrays in mapped files were rejected on paper, because their accesses are random. STXXL would have become a
+dependency of `libminitx.so` for one short template.
+
+Walking up from each directory needs random access too. Cycles are instead found by doubling: each round joins every path with the one that starts at its
+end, and drops those that reach the root. A tree of depth d takes log2(d) rounds.
+
+The old scan stopped at a block that was already in use. Sharing is now known only after the sort, so a pointer block that points to itself would
+be followed 512³ times; each scanner remembers the blocks that it has followed.
+
+| 846,000 files, on a machine with a load average of 90 | Time | CPU time | Peak memory |
+|---|---|---|---|
+| 0.2.1, clients stopped | 3.0 to 3.1 s | 2.3 s | 196 to 201 MiB |
+| External sorts, `--offline` | 2.2 to 2.5 s | 1.8 s | 94 MiB |
+| Snapshot | 6.4 to 7.5 s | 8.8 s | 113 to 120 MiB |
+
+One check of 3.4 million files stayed at 120 MiB and took 28 s of CPU time, but 189 s in all. The disk was shared with many builds, which is the likely cause, and was not
+confirmed: two later checks of 2.5 million files took 25 and 37 s.
+
+Half of the snapshot's CPU time is in the kernel. The replay makes one `pwrite` per logged range, and the scan one `pread` per range.

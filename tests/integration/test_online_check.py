@@ -1,0 +1,101 @@
+"""`minitx fs check` on a snapshot, while clients update the file system."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+
+from local_cluster import MINITX, kill_process, run_minitx, wait_until
+
+GROUP_BYTES = 4 << 20
+INODE_TABLE_OFFSET = 4096
+LINK_COUNT_OFFSET = 8
+# The last state records of a group. The benchmark opens and locks no file, so they stay unused.
+STATE_BITMAP_OFFSET = 768 + 51
+
+
+@contextlib.contextmanager
+def run_load(cluster, *arguments):
+    """Runs `bench fs`, mostly with updates of several nodes."""
+    command = [MINITX, "bench", "fs", "--cluster", cluster.cluster_file, "--warm-up", "0s"]
+    command += ["--duration", "300s", "--timeout", "60s", "--clients", "4", "--depth", "4"]
+    command += ["--rate", "2000", "--node-mix", "20,50,30", "--files-per-client", "64", *arguments]
+    load = subprocess.Popen(command, stderr=subprocess.PIPE, text=True, start_new_session=True)
+    with load:
+        try:
+            assert any("updates/s" in line for line in load.stderr)
+            yield
+            assert load.poll() is None
+        finally:
+            os.killpg(load.pid, signal.SIGKILL)
+
+
+def count_problems(cluster, *arguments):
+    result = cluster.run("fs", "check", "--json", *arguments, check=False)
+    assert result.stdout, result.stderr
+    report = json.loads(result.stdout)
+    assert report["inode_count"] > 100 and result.returncode == (not report["consistent"])
+    return report["problem_counts"]
+
+
+def test_check_under_load_reports_exactly_the_damage(cluster, tmp_path):
+    with run_load(cluster, "--ack", "early"):
+        for arguments in [[], [], ["--online"]]:
+            assert count_problems(cluster, *arguments) == {}
+        # The same load does disturb a check without a snapshot.
+        wait_until(lambda: count_problems(cluster, "--offline"), "a false report")
+        cluster.run(
+            "exec", f"add 0 {GROUP_BYTES + INODE_TABLE_OFFSET + LINK_COUNT_OFFSET} 1",
+            f"write 2 {15 * GROUP_BYTES + STATE_BITMAP_OFFSET} hex:c0 mask=hex:c0",
+        )
+        expected = {"link_count_mismatch": 1, "leaked_space": 2}
+        assert count_problems(cluster) == expected
+        cluster.run("backup", "--output", tmp_path / "backup")
+    result = run_minitx("fs", "check", "--backup", tmp_path / "backup", "--json", check=False)
+    assert json.loads(result.stdout)["problem_counts"] == expected
+
+
+def test_check_under_load_survives_a_failover(start_cluster):
+    cluster = start_cluster()
+    with run_load(cluster):
+        kill_process(cluster.get_primary(1)["pid"])
+        assert count_problems(cluster) == {}
+
+
+def test_check_reads_the_checkpoint_and_leaves_no_file(start_cluster, tmp_path):
+    cluster = start_cluster(replica_count=1)
+    cluster.run("bench", "fs", "--warm-up", "0s", "--duration", "200ms", "--files-per-client", 64)
+
+    # Enough log for a checkpoint, outside the file system.
+    def has_checkpoint():
+        cluster.run("write", 0, 0, "-", input="x" * GROUP_BYTES)
+        return cluster.get_primary(0)["checkpoint_lsn"]
+
+    wait_until(has_checkpoint, "a checkpoint")
+    directory = tmp_path / "temporary"
+    directory.mkdir()
+    report = cluster.run_json("fs", "check", "--online", "--temporary-directory", directory)
+    assert report == cluster.run_json("fs", "check", "--offline")
+    assert not list(directory.iterdir())
+
+    # Without a manager the snapshot cannot finish.
+    os.kill(cluster.get_status()["managers"][0]["pid"], signal.SIGSTOP)
+    command = [MINITX, "fs", "check", "--online", "--cluster", cluster.cluster_file]
+    with subprocess.Popen([*command, "--temporary-directory", directory]) as process:
+        try:
+            wait_until(lambda: any(path.is_dir() for path in directory.iterdir()), "the snapshot")
+            children = f"/proc/{process.pid}/task/{process.pid}/children"
+            wait_until(lambda: open(children).read(), "the process that removes it")
+        finally:
+            process.kill()
+    wait_until(lambda: not list(directory.iterdir()), "the removal of the snapshot")
+
+
+def test_check_rejects_bad_directories(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("fs", "format")
+    missing = tmp_path / "missing"
+    for option in ["--temporary-directory", "--backup"]:
+        result = cluster.run("fs", "check", option, missing, check=False)
+        assert result.returncode == 1 and str(missing) in result.stderr
