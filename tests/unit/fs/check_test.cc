@@ -212,52 +212,53 @@ TEST_F(CheckTest, FindsAWrongExecutionCount) {
   expect_consistent();
   write_field(MINITX_INODE_FIELD(file_, extension), uint64_t{2} << 32);
   expect_problems({kReferenceCountMismatch});
-  TEST_F(CheckTest, LongCycleWithDescendantsIsReportedOnce) {
-    const InodeId top = create_directory(root_, "top");
-    const InodeId first = create_directory(top, "first");
-    std::vector<InodeId> chain = {first};
-    while (chain.size() < 37) chain.push_back(create_directory(chain.back(), "next"));
-    const InodeId file = create_file(chain.back(), "file");
-    // Each record is found by its home slot, so the descendants come afterwards.
-    const Address file_record = get_record_address(chain.back(), "file");
-    InodeId descendant = chain.back();
-    for (int depth = 0; depth < 20; ++depth) descendant = create_directory(descendant, "below");
-    expect_consistent();
-    write_bytes(get_record_address(top, "first"), view_bytes(file));
-    write_bytes(file_record, view_bytes(first));
-    write_field(MINITX_INODE_FIELD(first, parent), get_inode_address(chain.back()));
-    write_field(MINITX_INODE_FIELD(top, link_count), 2);
-    write_field(MINITX_INODE_FIELD(chain.back(), link_count), 4);
-    expect_problems({kCycle});
-    EXPECT_EQ(run_check().problem_counts[kCycle], 1);
-  }
+}
 
-  TEST_F(CheckTest, PointerBlockThatPointsToItself) {
-    const Address block = get_first_block(file_);
-    for (size_t index = 0; index < kPointersPerBlock; ++index) {
-      write_field({block + index * sizeof(Address)}, block);
-    }
-    const size_t deepest_index = kDirectPointerCount + kMaxPointerDepth - 1;
-    write_field(
-        {MINITX_INODE_FIELD(file_, pointers).get_address(), deepest_index * sizeof(Address)},
-        block);
-    expect_problems({kSharedSpace, kBlockCountMismatch});
-  }
+TEST_F(CheckTest, LongCycleWithDescendantsIsReportedOnce) {
+  const InodeId top = create_directory(root_, "top");
+  const InodeId first = create_directory(top, "first");
+  std::vector<InodeId> chain = {first};
+  while (chain.size() < 37) chain.push_back(create_directory(chain.back(), "next"));
+  const InodeId file = create_file(chain.back(), "file");
+  // Each record is found by its home slot, so the descendants come afterwards.
+  const Address file_record = get_record_address(chain.back(), "file");
+  InodeId descendant = chain.back();
+  for (int depth = 0; depth < 20; ++depth) descendant = create_directory(descendant, "below");
+  expect_consistent();
+  write_bytes(get_record_address(top, "first"), view_bytes(file));
+  write_bytes(file_record, view_bytes(first));
+  write_field(MINITX_INODE_FIELD(first, parent), get_inode_address(chain.back()));
+  write_field(MINITX_INODE_FIELD(top, link_count), 2);
+  write_field(MINITX_INODE_FIELD(chain.back(), link_count), 4);
+  expect_problems({kCycle});
+  EXPECT_EQ(run_check().problem_counts[kCycle], 1);
+}
 
-  // g++ 12 would destroy the members of these temporaries twice if CheckOptions were an aggregate.
-  TEST_F(CheckTest, TemporaryOptionsAreValidInAnAwaitExpression) {
-    const auto run_checks = [](FileSystem& file_system, std::string directory) -> Task<bool> {
-      const CheckReport with_defaults = co_await check_file_system(file_system);
-      const CheckReport with_options = co_await check_file_system(file_system, {}, {directory, 64});
-      co_return with_defaults.is_consistent() && with_options.is_consistent();
-    };
-    EXPECT_TRUE(run_task(run_checks(*fs_, testing::TempDir())));
+TEST_F(CheckTest, PointerBlockThatPointsToItself) {
+  const Address block = get_first_block(file_);
+  for (size_t index = 0; index < kPointersPerBlock; ++index) {
+    write_field({block + index * sizeof(Address)}, block);
   }
+  const size_t deepest_index = kDirectPointerCount + kMaxPointerDepth - 1;
+  write_field({MINITX_INODE_FIELD(file_, pointers).get_address(), deepest_index * sizeof(Address)},
+              block);
+  expect_problems({kSharedSpace, kBlockCountMismatch});
+}
 
-  TEST_F(CheckTest, UnwritableTemporaryDirectoryIsAnError) {
-    const auto result = fs_->wait(check_file_system(*fs_, {}, {"/nonexistent", 64}));
-    EXPECT_THAT(result.error().message, testing::HasSubstr("temporary file in /nonexistent"));
-  }
+// g++ 12 would destroy the members of these temporaries twice if CheckOptions were an aggregate.
+TEST_F(CheckTest, TemporaryOptionsAreValidInAnAwaitExpression) {
+  const auto run_checks = [](FileSystem& file_system, std::string directory) -> Task<bool> {
+    const CheckReport with_defaults = co_await check_file_system(file_system);
+    const CheckReport with_options = co_await check_file_system(file_system, {}, {directory, 64});
+    co_return with_defaults.is_consistent() && with_options.is_consistent();
+  };
+  EXPECT_TRUE(run_task(run_checks(*fs_, testing::TempDir())));
+}
+
+TEST_F(CheckTest, UnwritableTemporaryDirectoryIsAnError) {
+  const auto result = fs_->wait(check_file_system(*fs_, {}, {"/nonexistent", 64}));
+  EXPECT_THAT(result.error().message, testing::HasSubstr("temporary file in /nonexistent"));
+}
 
 }  // namespace
 }  // namespace minitx::fs
