@@ -14,10 +14,10 @@ one process: 200 MB for 846,000 files.
 | Restore a backup into a loopback cluster | Not built. It needs the memory of the whole cluster on one host. |
 | Take the [cut of a backup](backup-cut.md), and recover it into files | Chosen. The servers are unchanged, and a stored backup can be checked too. It costs temporary disk space for all data, file contents included. |
 
-The snapshot is a read-only `Client`, so the check does not know which of the two it reads.
+The snapshot is a `Client`, so the check does not know which of the two it reads. It accepts plain writes, because opening an older file system raises its version.
 
-Replaying each node's copy is not enough. `BackupState` also does what the restored nodes would do together, and the simulator compares its bytes with every
-cluster that it restores:
+Replaying each node's copy is not enough. The prototype in commit 291d3cb, from which all figures on this page come, implemented recovery again. The
+[salvage's planner](offline-salvage.md) now does that. The prototype's simulation showed that both steps are needed:
 
 | Step left out | Seeds of the `backup` profile that fail |
 |---|---|
@@ -26,6 +26,8 @@ cluster that it restores:
 | None | 0 of 1,000 |
 
 The copy is in a directory that a child process removes when a pipe closes. A signal handler would not cover SIGKILL, and the copy can be terabytes.
+
+The prototype always took a snapshot. That would break checks that have only a client credential, so the default now takes one only to confirm a problem.
 
 ## Bounded memory
 

@@ -15,3 +15,14 @@ Its changelog and its records of failures were read for bugs that 0.3.0 has too,
 
 Left out: `wait_for_change`, the online `fs check`, automatic rebuilds, detours between proxies, the slow-host detector, external block pools, extended attributes,
 read-only credentials and their rotation, the host journal, sliced writes, path lookups, the new module structure, and all measurements of these.
+
+## Unfinished work for 0.5.0
+
+These commits are in the history, but not in the tree. None has had an independent test or a full run of `scripts/test`.
+
+| Last commit | Subject |
+|---|---|
+| 30a6674b | The host journal builds, and is untested. |
+| ccdb5ee6 | Failure detection with monitor streams and the kernel's process states. |
+| 014ca64d | Reads that the proxies confirm in one round trip. |
+| 61edf260 | Learners, and `replace` through them. The last commit, a planner and a rebuilder, does not compile. With the reads above, `get_voter_tag` must not count a learner's paired replica. |

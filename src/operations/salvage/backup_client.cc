@@ -24,7 +24,8 @@ struct NodeFile {
 };
 
 TransactionResult refuse_request() {
-  return {{StatusCode::kInvalidArgument, "a backup serves only compare, read and plain write items"}};
+  return {
+      {StatusCode::kInvalidArgument, "a backup serves only compare, read and plain write items"}};
 }
 
 class BackupClient final : public Client {
@@ -87,7 +88,8 @@ class BackupClient final : public Client {
   Status apply_writes(const Minitransaction& transaction) {
     for (const Minitransaction::Item& item : transaction.get_items()) {
       if (item.kind != ItemKind::kWrite) continue;
-      MINITX_RETURN_IF_ERROR(nodes_[item.node_id].file.write_bytes(item.offset, transaction.get_data(item)));
+      MINITX_RETURN_IF_ERROR(
+          nodes_[item.node_id].file.write_bytes(item.offset, transaction.get_data(item)));
     }
     return {};
   }
@@ -157,20 +159,27 @@ StatusOr<std::unique_ptr<Client>> open_backup(const std::string& backup_director
                                               const ProgressCallbacks& progress) {
   MINITX_ASSIGN_OR_RETURN(const SalvageSources sources, load_backup_sources(backup_directory));
   const ProgressCallbacks no_progress = {[] {}, [](uint64_t) {}};
-  MINITX_ASSIGN_OR_RETURN(const auto summaries, summarize_directories(sources.config, sources.processes, false, no_progress));
-  MINITX_ASSIGN_OR_RETURN(const SalvagePlan plan, plan_salvage(sources.config, summaries, sources.choices));
+  MINITX_ASSIGN_OR_RETURN(
+      const auto summaries,
+      summarize_directories(sources.config, sources.processes, false, no_progress));
+  MINITX_ASSIGN_OR_RETURN(const SalvagePlan plan,
+                          plan_salvage(sources.config, summaries, sources.choices));
   if (!plan.is_lossless()) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "backup_directory={} has undecided or incomplete updates; `minitx salvage --from` lists them", backup_directory);
+                      "backup_directory={} has undecided or incomplete updates; `minitx salvage "
+                      "--from` lists them",
+                      backup_directory);
   }
   std::vector<NodeFile> nodes;
   for (const NodePlan& node : plan.nodes) {
     MINITX_ASSIGN_OR_RETURN(TemporaryFile file, TemporaryFile::create(temporary_directory));
     nodes.push_back({std::move(file), node.size_bytes});
   }
-  MINITX_RETURN_IF_ERROR(run_parallel_jobs(nodes.size(), progress, [&](size_t node_id, const ByteCounter& count_bytes) {
-    return recover_node(plan.nodes[node_id], get_node_directory(backup_directory, node_id), nodes[node_id].file, count_bytes);
-  }));
+  MINITX_RETURN_IF_ERROR(run_parallel_jobs(
+      nodes.size(), progress, [&](size_t node_id, const ByteCounter& count_bytes) {
+        return recover_node(plan.nodes[node_id], get_node_directory(backup_directory, node_id),
+                            nodes[node_id].file, count_bytes);
+      }));
   return std::unique_ptr<Client>(std::make_unique<BackupClient>(std::move(nodes)));
 }
 

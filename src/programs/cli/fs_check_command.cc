@@ -94,40 +94,53 @@ void print_text_report(const fs::CheckReport& report, uint64_t verified_file_cou
   if (verified_file_count > 0) fmt::print("{} files match the journal\n", verified_file_count);
 }
 
-StatusOr<fs::CheckReport> check_metadata(const CheckCommandOptions& options, fs::FileSystem& file_system) {
-  return make_status_or(file_system.wait(check_file_system(file_system, make_progress_printer(), {options.temporary_directory})));
+StatusOr<fs::CheckReport> check_metadata(const CheckCommandOptions& options,
+                                         fs::FileSystem& file_system) {
+  return make_status_or(file_system.wait(
+      check_file_system(file_system, make_progress_printer(), {options.temporary_directory})));
 }
 
-StatusOr<fs::CheckReport> check_backup(const CheckCommandOptions& options, const std::string& backup_directory) {
+StatusOr<fs::CheckReport> check_backup(const CheckCommandOptions& options,
+                                       const std::string& backup_directory) {
   MINITX_ASSIGN_OR_RETURN(const Catalog catalog, load_catalog(backup_directory));
   ProgressPrinter progress("recovered", catalog.nodes.size(), "node");
-  MINITX_ASSIGN_OR_RETURN(const auto client, open_backup(backup_directory, options.temporary_directory, progress.make_callbacks()));
-  MINITX_ASSIGN_OR_RETURN(const auto file_system, make_status_or(fs::FileSystem::open(*client, {.use_background_thread = false})));
+  MINITX_ASSIGN_OR_RETURN(
+      const auto client,
+      open_backup(backup_directory, options.temporary_directory, progress.make_callbacks()));
+  MINITX_ASSIGN_OR_RETURN(const auto file_system, make_status_or(fs::FileSystem::open(
+                                                      *client, {.use_background_thread = false})));
   return check_metadata(options, *file_system);
 }
 
 StatusOr<fs::CheckReport> check_snapshot(const CheckCommandOptions& options) {
   configure_heap();
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
-  MINITX_ASSIGN_OR_RETURN(const auto directory, TemporaryDirectory::create(options.temporary_directory));
-  MINITX_ASSIGN_OR_RETURN(const Catalog catalog, copy_cluster(config, {.output_directory = directory->get_path(), .report_progress = make_copy_progress_printer()}));
+  MINITX_ASSIGN_OR_RETURN(const auto directory,
+                          TemporaryDirectory::create(options.temporary_directory));
+  MINITX_ASSIGN_OR_RETURN(const Catalog catalog,
+                          copy_cluster(config, {.output_directory = directory->get_path(),
+                                                .report_progress = make_copy_progress_printer()}));
   MINITX_RETURN_IF_ERROR(save_catalog(catalog, directory->get_path()));
   return check_backup(options, directory->get_path());
 }
 
-StatusOr<fs::CheckReport> check_cluster(const CheckCommandOptions& options, fs::FileSystem& file_system) {
+StatusOr<fs::CheckReport> check_cluster(const CheckCommandOptions& options,
+                                        fs::FileSystem& file_system) {
   if (options.is_online) return check_snapshot(options);
   MINITX_ASSIGN_OR_RETURN(fs::CheckReport report, check_metadata(options, file_system));
   if (report.is_consistent() || options.is_offline) return report;
-  fmt::print(stderr, "the scan met damage or concurrent updates, so the check repeats on a snapshot; "
+  fmt::print(stderr,
+             "the scan met damage or concurrent updates, so the check repeats on a snapshot; "
              "if no client runs, --offline needs none\n");
   return check_snapshot(options);
 }
 
-Status print_report(const CheckCommandOptions& options, const fs::CheckReport& report, uint64_t verified_file_count) {
+Status print_report(const CheckCommandOptions& options, const fs::CheckReport& report,
+                    uint64_t verified_file_count) {
   (options.prints_json ? print_json_report : print_text_report)(report, verified_file_count);
   if (report.was_modified) {
-    return {StatusCode::kUnavailable, "the file system changed during the check; repeat it without --offline"};
+    return {StatusCode::kUnavailable,
+            "the file system changed during the check; repeat it without --offline"};
   }
   if (!report.is_consistent()) return {StatusCode::kCorruption, "the file system is damaged"};
   return {};
@@ -149,10 +162,12 @@ Status run_check(const CheckCommandOptions& options) {
   // An unusable directory would otherwise fail only after a long scan.
   MINITX_RETURN_IF_ERROR(TemporaryFile::create(options.temporary_directory).status());
   if (!options.backup_directory.empty()) {
-    MINITX_ASSIGN_OR_RETURN(const fs::CheckReport report, check_backup(options, options.backup_directory));
+    MINITX_ASSIGN_OR_RETURN(const fs::CheckReport report,
+                            check_backup(options, options.backup_directory));
     return print_report(options, report, 0);
   }
-  if (options.cluster_file.empty()) return {StatusCode::kInvalidArgument, "--cluster or --backup is required"};
+  if (options.cluster_file.empty())
+    return {StatusCode::kInvalidArgument, "--cluster or --backup is required"};
   return use_file_system(options.cluster_file, std::nullopt, [&](fs::FileSystem& file_system) {
     return run_cluster_check(options, file_system);
   });
@@ -162,15 +177,33 @@ Status run_check(const CheckCommandOptions& options) {
 
 void register_fs_check_command(CLI::App& parent) {
   auto options = std::make_shared<CheckCommandOptions>();
-  CLI::App& command = *parent.add_subcommand("check", "Verify the metadata of a cluster or a backup");
+  CLI::App& command =
+      *parent.add_subcommand("check", "Verify the metadata of a cluster or a backup");
   add_cluster_option(command, options->cluster_file);
   command.get_option("--cluster")->required(false);
-  CLI::Option* backup = command.add_option("--backup", options->backup_directory, "Check this backup instead of a cluster");
-  CLI::Option* online = command.add_flag("--online", options->is_online, "Clients run: check a snapshot without scanning the nodes first")->excludes(backup);
-  command.add_flag("--offline", options->is_offline, "No client runs: report problems without taking a snapshot")->excludes(backup, online);
-  command.add_option("--temporary-directory", options->temporary_directory, "For the sorted records and the snapshot")->capture_default_str();
-  command.add_option("--journal", options->journal_path, "Also verify the acknowledged updates of `bench fs --journal`")->excludes(backup);
-  command.add_flag("--reclaim", options->reclaims_abandoned_state, "Then release what dead processes held, without waiting for another client")->excludes(backup);
+  CLI::Option* backup = command.add_option("--backup", options->backup_directory,
+                                           "Check this backup instead of a cluster");
+  CLI::Option* online =
+      command
+          .add_flag("--online", options->is_online,
+                    "Clients run: check a snapshot without scanning the nodes first")
+          ->excludes(backup);
+  command
+      .add_flag("--offline", options->is_offline,
+                "No client runs: report problems without taking a snapshot")
+      ->excludes(backup, online);
+  command
+      .add_option("--temporary-directory", options->temporary_directory,
+                  "For the sorted records and the snapshot")
+      ->capture_default_str();
+  command
+      .add_option("--journal", options->journal_path,
+                  "Also verify the acknowledged updates of `bench fs --journal`")
+      ->excludes(backup);
+  command
+      .add_flag("--reclaim", options->reclaims_abandoned_state,
+                "Then release what dead processes held, without waiting for another client")
+      ->excludes(backup);
   command.add_flag("--json", options->prints_json, "Print JSON");
   set_action(command, [options] { return run_check(*options); });
 }
