@@ -35,7 +35,7 @@ ReplicaCore::ReplicaCore(ClusterConfig config, NodeId node_id, std::string addre
                        [this](Status error) { handle_fatal_error(std::move(error)); }),
       copy_(config_.cluster_id, node_id, compute_replica_id(address_), options_, scheduler, disk,
             *this),
-      follower_(options_, scheduler, copy_, *this),
+      follower_(options_, scheduler, network, copy_, *this),
       manager_(config_, options_, scheduler, network, *this),
       acceptor_(config_.cluster_id,
                 [this](std::unique_ptr<Connection> connection, const Hello& hello) {
@@ -125,7 +125,7 @@ void ReplicaCore::schedule_exit_timeout() {
 }
 
 void ReplicaCore::continue_exit() {
-  if (!is_exiting_ || !on_stopped_ || primary_) return;
+  if (!is_exiting_ || !on_stopped_ || primary_ || !follower_.is_fenced()) return;
   // A copy that is not loaded has nothing unsynced, unless it is being truncated.
   if (copy_.is_busy() && follower_.is_voter()) return;
   if (copy_.is_loaded()) {
@@ -239,7 +239,8 @@ void ReplicaCore::accept_primary(std::unique_ptr<Connection> connection, const H
   if (primary_) return;
   // This ends an import whose connection is dead, so that a later attempt finds the copy idle.
   follower_.disconnect();
-  if (!copy_.is_busy()) follower_.accept_connection(std::move(connection), ballot_);
+  if (copy_.is_busy() || !follower_.is_fenced()) return;
+  follower_.accept_connection(std::move(connection), ballot_);
 }
 
 void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
@@ -316,6 +317,7 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
 
 void ReplicaCore::handle_follower_change() {
   manager_.schedule_report();
+  continue_exit();
   if (follower_.is_hand_over_requested() && find_node() != nullptr) {
     follower_prober_.start_probes(config_, create_hello(ConnectionPurpose::kAdministration),
                                   address_);
