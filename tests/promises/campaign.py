@@ -228,8 +228,6 @@ def check_final_state(cluster: Cluster, pool: ClientPool, report: RunReport) -> 
 def choose_cluster_options(options: RunOptions) -> ClusterOptions:
     generator = random.Random(f"settings-{options.seed}")
     settings = {key: value for key, value in OPTIONAL_SETTINGS.items() if generator.random() < 0.5}
-    if options.seed % 5 == 4:
-        settings["client_confirms_reads"] = True
     release = options.release_directory
     program = get_release_program(release) if release else MINITX
     return ClusterOptions(

@@ -19,10 +19,19 @@ ReplyTiming get_reply_timing(const Request& request, ParticipantStatistics& stat
       request.arrival_time};
 }
 
+bool is_local_read(const Request& request) {
+  return !request.prepare.is_update && !request.is_distributed();
+}
+
 bool is_confirmed_by_client(const Request& request, const ReplicatedLog& log) {
-  const Prepare& prepare = request.prepare;
-  return !prepare.checked_incarnations.empty() && !prepare.is_update && !request.is_distributed() &&
-         log.forms_majority_with(prepare.checked_incarnations);
+  const uint64_t checked_id = request.prepare.checked_voter_set_id;
+  return checked_id != 0 && is_local_read(request) && checked_id == log.get_voter_set_id();
+}
+
+void report_voter_set(InboundConnection& connection, const ReplicatedLog& log) {
+  const uint64_t id = log.get_voter_set_id();
+  if (std::exchange(connection.reported_voter_set_id, id) == id) return;
+  connection.get_channel().send(VoterSet{id, log.get_voters()});
 }
 
 ReplyCondition get_success_condition(const Request& request, PrimaryContext& context) {
@@ -73,6 +82,7 @@ bool Executor::admit_prepare(InboundConnection& connection, ByteView message,
   }
 
   replies_.record_start_time(connection, prepare.start_time);
+  if (is_local_read(request)) report_voter_set(connection, context_.log);
   const MemoryUsage usage{.node_bytes = requests_.get_memory_bytes() + replies_.get_held_bytes(),
                           .client_bytes = requests_.get_memory_bytes(connection.get_client_id()) +
                                           connection.held_reply_bytes};
