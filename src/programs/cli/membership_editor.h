@@ -20,6 +20,7 @@ class MembershipEditor {
   AdministrationClient& get_client() { return *client_; }
   const ClusterConfig& get_config() const { return client_->get_config(); }
   const std::string& get_cluster_file() const { return cluster_file_; }
+  bool skips_start() const { return skips_start_; }
 
   // Brings the nodes of get_config() up to date.
   Status fetch_membership();

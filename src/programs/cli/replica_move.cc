@@ -4,11 +4,13 @@
 #include <filesystem>
 #include <thread>
 
+#include "cli/learner_move.h"
 #include "config/address.h"
 #include "config/cluster_file.h"
 #include "control/former_addresses.h"
 #include "control/replacement_rule.h"
 #include "server/address_space.h"
+#include "server/local_addresses.h"
 #include "server/stopped_directory.h"
 
 namespace minitx::cli {
@@ -68,14 +70,24 @@ Status replace_replicas(MembershipEditor& editor, MovePlanner& planner,
     MINITX_RETURN_IF_ERROR(check_local_address_space(editor.get_config(), {&moved_replica, 1}));
     requests.push_back({*replica.node_id, replica.address, std::move(destination)});
   }
+  std::vector<ClusterProcess> empty_replicas;
   for (size_t index = 0; index < replicas.size(); ++index) {
     ClusterProcess& replica = replicas[index];
+    const ReplicaConfig& destination = requests[index].new_replica;
+    const NodeStatus& node = report.status.nodes[*replica.node_id];
+    if (node.is_available && is_current(node.replicas[replica.index]) && !editor.skips_start() &&
+        is_local_host(get_address_host(destination.address))) {
+      MINITX_RETURN_IF_ERROR(move_through_learner(editor, replica, destination));
+      record_move(replica, destination);
+      continue;
+    }
     ClusterConfig config = editor.get_config();
     config.nodes[*replica.node_id].replicas[replica.index] = requests[index].new_replica;
     MINITX_RETURN_IF_ERROR(editor.apply_change(requests[index], config));
-    record_move(replica, requests[index].new_replica);
+    record_move(replica, destination);
+    empty_replicas.push_back(replica);
   }
-  return editor.start_replicas(replicas, "");
+  return editor.start_replicas(empty_replicas, "");
 }
 
 Status move_sole_replica(MembershipEditor& editor, MovePlanner& planner, ClusterProcess replica,

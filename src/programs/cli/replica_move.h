@@ -6,7 +6,8 @@
 
 namespace minitx::cli {
 
-// Replaces `replicas` with empty ones. If the leader would refuse one, this moves none.
+// Replaces `replicas`. A running one whose successor this command starts is first copied; any other
+// successor joins empty. If the leader would refuse one replacement, this moves none.
 Status replace_replicas(MembershipEditor& editor, MovePlanner& planner,
                         std::vector<ClusterProcess> replicas, const std::string& data_directory);
 

@@ -9,6 +9,7 @@
 
 #include "control/control_messages.h"
 #include "control/log_position.h"
+#include "control/move_messages.h"
 #include "control/replica_status.h"
 #include "control/wait_kind.h"
 #include "protocol/handshake.h"
@@ -100,8 +101,9 @@ struct ClusterStatus {
   uint32_t manager_count = 0;
   // Why the leader refuses new clients, or empty.
   std::string capacity_problem;
+  std::vector<MoveStatus> moves;
   MINITX_FIELDS(failure_epoch, membership_version, manager_address, manager_pid, nodes,
-                lagging_managers, manager_count, capacity_problem)
+                lagging_managers, manager_count, capacity_problem, moves)
 };
 
 // Answers each of the requests below, which go to the manager, once its change is stored. A change

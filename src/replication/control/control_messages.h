@@ -64,9 +64,12 @@ struct Report {
   // The number of managers that answer the replica's probes, or 0 if there is only one manager.
   uint32_t answering_manager_count = 0;
   Exclusion exclusion;  // Only of a primary.
+  // Only of a primary: it counts this learner and its source as one replica, and a majority that is
+  // counted in this way has synced every earlier record. Otherwise empty.
+  std::string paired_address;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
                 reaches_follower_majority, last_position, persisted_position, checked_positions,
-                conflict_lsn, watermark_lsn, answering_manager_count, exclusion)
+                conflict_lsn, watermark_lsn, answering_manager_count, exclusion, paired_address)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.

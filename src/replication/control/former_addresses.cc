@@ -86,7 +86,11 @@ size_t count_uncanceled_nodes(std::span<const NodeConfig> file_nodes,
 }
 
 Status check_unused_address(const std::string& address, const Membership& membership) {
-  if (has_replica(membership.nodes, address) || has_replica(membership.planned_nodes, address)) {
+  const auto has_destination = [&](const auto& move) {
+    return move.destination.address == address;
+  };
+  if (has_replica(membership.nodes, address) || has_replica(membership.planned_nodes, address) ||
+      std::ranges::any_of(membership.moves, has_destination)) {
     return make_error(StatusCode::kInvalidArgument,
                       "the address is already in use by a replica: address={}", address);
   }
@@ -98,9 +102,11 @@ Status check_unused_address(const std::string& address, const Membership& member
   }
   for (const Replacement& replacement : membership.replacements) {
     if (std::ranges::count(replacement.former_addresses, address) == 0) continue;
+    const bool is_canceled =
+        replacement.node_id == kCanceledNodeId || replacement.node_id == kEndedMoveNodeId;
     return make_error(StatusCode::kInvalidArgument,
                       "the address of a {} process cannot be used again: address={}",
-                      replacement.node_id == kCanceledNodeId ? "canceled" : "replaced", address);
+                      is_canceled ? "canceled" : "replaced", address);
   }
   return {};
 }

@@ -14,6 +14,8 @@ namespace minitx {
 inline constexpr NodeId kManagerNodeId = ~NodeId{0};
 // Likewise for the replicas of all canceled nodes.
 inline constexpr NodeId kCanceledNodeId = kManagerNodeId - 1;
+// Likewise for the destinations of all moves that have ended. Most of them are members.
+inline constexpr NodeId kEndedMoveNodeId = kManagerNodeId - 2;
 
 // Returns a Replacement without addresses if the replica has never moved.
 Replacement get_replacement(const Membership& membership, NodeId node_id, uint32_t replica_index);

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/errors.h"
+#include "control/replica_moves.h"
 
 namespace minitx {
 namespace {
@@ -34,12 +35,13 @@ struct ServerRecord {
   std::vector<std::string> managers;
   bool has_pending_managers = false;
   std::vector<NodeConfig> planned_nodes;
-  MINITX_FIELDS(managers, has_pending_managers, planned_nodes)
+  std::vector<ReplicaMove> moves;
+  MINITX_FIELDS(managers, has_pending_managers, planned_nodes, moves)
 };
 
 Bytes encode_server_record(const Membership& membership) {
-  return encode(
-      ServerRecord{membership.managers, membership.has_pending_managers, membership.planned_nodes});
+  return encode(ServerRecord{membership.managers, membership.has_pending_managers,
+                             membership.planned_nodes, membership.moves});
 }
 
 // A sequence that is stored as several values.
@@ -241,6 +243,7 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
     state.membership.managers = std::move(record.managers);
     state.membership.has_pending_managers = record.has_pending_managers;
     state.membership.planned_nodes = std::move(record.planned_nodes);
+    merge_moves({.moves = std::move(record.moves)}, state.membership);
   }
   MINITX_RETURN_IF_ERROR(decode_value(values, kBallotsKey, state.ballots));
   state.ballots.resize(header.node_count);

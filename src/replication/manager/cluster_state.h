@@ -8,7 +8,7 @@
 //   unreverted    the is_exclusion_unreverted of each node
 //   nodes/<n>     the NodeConfig of 64 nodes
 //   replacements  Membership::replacements, once there are any
-//   servers       the managers and the planned nodes of the Membership
+//   servers       the managers, the planned nodes and the moves of the Membership
 //   acknowledged  acknowledged_membership_version, unless it is 0
 //   failures/<n>  256 failure entries
 //

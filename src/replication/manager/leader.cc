@@ -22,6 +22,7 @@ Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
       acceptor_(acceptor),
       replicas_(options, scheduler, keeper, *this),
       membership_(options, scheduler, keeper, replicas_),
+      moves_(options, scheduler, keeper, replicas_),
       subscribers_(scheduler, replicas_.get_old_disk_detector(), replicas_.get_client_poller()),
       marker_timer_(scheduler) {}
 
@@ -53,6 +54,7 @@ void Leader::handle_stored_change(const StateChange& change) {
   }
   if (change.membership) messages.push_back(encode(Membership::kType, *change.membership));
   replicas_.handle_stored_change(change, messages);
+  if (change.membership) moves_.schedule_steps();
   for (const Bytes& message : messages) subscribers_.broadcast_message(message);
 }
 
@@ -65,7 +67,8 @@ ClusterStatus Leader::get_cluster_status() const {
           replicas_.get_node_statuses(),
           consensus_ ? consensus_->list_lagging_managers() : std::vector<std::string>(),
           consensus_ ? static_cast<uint32_t>(consensus_->get_list().addresses.size()) : 0,
-          acceptor_.check_capacity().message()};
+          acceptor_.check_capacity().message(),
+          moves_.get_move_statuses()};
 }
 
 template <typename Reply>
@@ -165,8 +168,8 @@ bool Leader::handle_tool_message(ChannelId id, ByteView message) {
                              "malformed or overlapping administration request: message_type={}",
                              get_message_type(message));
   if (!std::exchange(tool.has_request, true)) {
-    dispatch_message<GetClusterStatus, ResumeNodes, AppendMarker, ReplaceReplica, AddNodes,
-                     EnlargeNode, StoreEvidence, AddManagers>(
+    dispatch_message<GetClusterStatus, ResumeNodes, AppendMarker, ReplaceReplica, MoveReplica,
+                     AddNodes, EnlargeNode, StoreEvidence, AddManagers>(
         message, [&](const auto& request) { status = handle_request(id, request); });
   }
   if (!status.ok()) send_refusal(tool.channel.get_connection(), status);

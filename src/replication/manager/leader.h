@@ -6,6 +6,7 @@
 #include "control/hello_acceptor.h"
 #include "manager/consensus.h"
 #include "manager/membership_controller.h"
+#include "manager/move_controller.h"
 #include "manager/replica_directory.h"
 #include "manager/subscriber_set.h"
 
@@ -60,6 +61,7 @@ class Leader final : private ReplicaDirectory::Observer {
   HelloAcceptor& acceptor_;
   ReplicaDirectory replicas_;
   MembershipController membership_;
+  MoveController moves_;
   SubscriberSet subscribers_;
   ChannelId next_channel_id_ = 0;
   std::map<ChannelId, Tool> tools_;

@@ -38,6 +38,10 @@ struct ManagerOptions {
   // The preferred replica becomes the primary again after it has followed for this long, while the
   // managers could lose another member.
   Duration failback_delay = 5s;
+  // The moves take their steps at this interval. One whose learner has made no progress for
+  // learner_timeout is canceled.
+  Duration move_step_interval = 100ms;
+  Duration learner_timeout = 60s;
   // A stopping leader polls the replicas at this interval until no node needs it, for at most
   // stop_timeout after the last progress of a catch-up. The first interval lets replicas report a
   // signal that was sent with its own.

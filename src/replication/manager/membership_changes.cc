@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "control/former_addresses.h"
 #include "control/manager_list.h"
+#include "control/replica_moves.h"
 
 namespace minitx {
 namespace {
@@ -117,6 +118,7 @@ StatusOr<Membership> merge_memberships(const Membership& own, const Membership& 
     }
   }
   merge_managers(own, other, merged);
+  merge_moves(other, merged);
   merge_replacement(get_replacement(other, kCanceledNodeId, 0), merged);
   merge_planned_nodes(other.version > own.version ? other : own, merged);
   MINITX_RETURN_IF_ERROR(check_membership(merged));
@@ -147,6 +149,8 @@ Status change_membership(const ReplaceReplica& request, Membership& membership) 
     if (encode(replica) == encode(request.new_replica)) return {};
     MINITX_RETURN_IF_ERROR(check_unused_address(request.new_replica.address, membership));
     move_replica(request.node_id, &replica - replicas.data(), request.new_replica, membership);
+    // This supersedes a move of the same replica.
+    if (find_move(membership, request.node_id) == nullptr) end_move(request.node_id, membership);
     return check_membership(membership);
   }
   const bool is_repeated = std::any_of(replicas.begin(), replicas.end(), [&](const auto& replica) {
@@ -155,6 +159,35 @@ Status change_membership(const ReplaceReplica& request, Membership& membership) 
   if (is_repeated) return {};
   return make_error(StatusCode::kInvalidArgument, "no such replica: node_id={} address={}",
                     request.node_id, request.old_address);
+}
+
+Status change_membership(const MoveReplica& request, Membership& membership) {
+  const ReplicaMove* move = find_move(membership, request.node_id);
+  if (move != nullptr && move->destination.address == request.new_replica.address) return {};
+  // The result of the move must be valid.
+  Membership result = membership;
+  MINITX_RETURN_IF_ERROR(change_membership(
+      ReplaceReplica{request.node_id, request.old_address, request.new_replica}, result));
+  const std::vector<ReplicaConfig>& replicas = membership.nodes[request.node_id].replicas;
+  if (encode(replicas) == encode(result.nodes[request.node_id].replicas)) return {};
+  if (replicas.size() == 1) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the only replica of node {} moves with its directory; use `minitx release`",
+                      request.node_id);
+  }
+  if (move != nullptr) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "another move of the node is in progress: node_id={} source={} destination={}",
+        request.node_id, move->source.address, move->destination.address);
+  }
+  const auto source = std::ranges::find(replicas, request.old_address, &ReplicaConfig::address);
+  add_move({.node_id = request.node_id,
+            .replica_index = static_cast<uint32_t>(source - replicas.begin()),
+            .source = *source,
+            .destination = request.new_replica},
+           membership);
+  return {};
 }
 
 Status change_membership(const AddNodes& request, Membership& membership) {

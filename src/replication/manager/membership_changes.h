@@ -7,6 +7,7 @@
 namespace minitx {
 
 Status change_membership(const ReplaceReplica& request, Membership& membership);
+Status change_membership(const MoveReplica& request, Membership& membership);
 Status change_membership(const AddNodes& request, Membership& membership);
 Status change_membership(const AddManagers& request, Membership& membership);
 Status change_membership(const EnlargeNode& request, Membership& membership);

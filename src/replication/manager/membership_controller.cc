@@ -34,7 +34,8 @@ MembershipController::SyncQuorum MembershipController::get_sync_quorum(const Req
     if (!index) return {request.node_id, request.node_id + 1};
     return {request.node_id, request.node_id + 1,
             get_replacement_quorum(supervisor.get_status().replicas, *index)};
-  } else if constexpr (std::is_same_v<Request, EnlargeNode>) {
+  } else if constexpr (std::is_same_v<Request, EnlargeNode> ||
+                       std::is_same_v<Request, MoveReplica>) {
     return {request.node_id, request.node_id + 1};
   } else {
     return {};
@@ -125,6 +126,7 @@ Status MembershipController::start_change(const Request& request, DoneCallback o
 }
 
 template Status MembershipController::start_change(const ReplaceReplica&, DoneCallback);
+template Status MembershipController::start_change(const MoveReplica&, DoneCallback);
 template Status MembershipController::start_change(const AddNodes&, DoneCallback);
 template Status MembershipController::start_change(const AddManagers&, DoneCallback);
 template Status MembershipController::start_change(const EnlargeNode&, DoneCallback);

@@ -7,6 +7,7 @@
 
 #include "base/safety_rules.h"
 #include "control/quorum.h"
+#include "control/replica_moves.h"
 #include "manager/diverged_logs.h"
 #include "manager/election.h"
 #include "manager/exclusion_rule.h"
@@ -185,10 +186,16 @@ void NodeSupervisor::send_ballot(size_t index) {
   std::vector<const Report*> reports;
   reports.reserve(replicas_.size());
   for (const ReplicaView& replica : replicas_) reports.push_back(&replica.report);
-  replicas_[index].channel->send(
-      CurrentBallot{announced_ballot_, ballot_confirmation_ == Confirmation::kStored,
-                    diverges_from_majority(*reports[index], reports),
-                    detector_.get_persisted_positions(node_id_), get_stored_exclusion()});
+  CurrentBallot message = create_ballot_message();
+  message.diverges_from_majority = diverges_from_majority(*reports[index], reports);
+  replicas_[index].channel->send(message);
+}
+
+CurrentBallot NodeSupervisor::create_ballot_message() const {
+  return {.ballot = announced_ballot_,
+          .is_confirmed = ballot_confirmation_ == Confirmation::kStored,
+          .persisted_positions = detector_.get_persisted_positions(node_id_),
+          .stored_exclusion = get_stored_exclusion()};
 }
 
 void NodeSupervisor::handle_stored_ballot() {
@@ -227,6 +234,8 @@ void NodeSupervisor::run_election_step() {
   }
   const RecoveryPlan plan = plan_recovery(evidence);
   if (const auto* winner = std::get_if<PromoteReplica>(&plan)) {
+    // Managers that lose their state could still give this ballot to a replica of the old list.
+    if (has_swapped_move(keeper_.get_stored_state().membership, node_id_)) return;
     return promote_replica(winner->index);
   }
   const std::optional<size_t> primary_index = find_primary_index(evidence);

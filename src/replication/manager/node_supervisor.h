@@ -65,6 +65,9 @@ class NodeSupervisor {
   // Returns whether the stored state has all that the node's replicas know.
   bool is_state_confirmed() const { return witnesses_.get_nodes()[node_id_].is_state_confirmed; }
   NodeStatus get_status() const;
+  // Returns whether the serving primary of the latest ballot reports `address` as paired_address.
+  bool has_paired_primary(const std::string& address) const;
+  CurrentBallot create_ballot_message() const;
 
  private:
   struct ReplicaView {

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "control/replica_moves.h"
 #include "manager/election.h"
 #include "manager/exclusion_rule.h"
 #include "manager/node_supervisor.h"
@@ -36,7 +37,11 @@ void NodeSupervisor::record_lsns(size_t index, const ReplicaStatus& old_status) 
     return;
   }
   detector_.raise_persisted_lsn(node_id_, lsn);
-  detector_.raise_watermark(node_id_, index, report.watermark_lsn);
+  // The other process of a paired move must be able to reach the watermark.
+  const ReplicaMove* move = find_move(keeper_.get_state().membership, node_id_);
+  if (move == nullptr || !move->is_paired || move->replica_index != index) {
+    detector_.raise_watermark(node_id_, index, report.watermark_lsn);
+  }
   detector_.record_reported_position(node_id_, index, report);
   if (!old_status.is_serving || report.status.is_serving) return;
   // The witnesses may have seen later records since their last answer.
@@ -143,6 +148,15 @@ RecoveryEvidence NodeSupervisor::collect_evidence(
                          witnesses_.get_client_poller().get_state(node_id_)};
   }
   return evidence;
+}
+
+bool NodeSupervisor::has_paired_primary(const std::string& address) const {
+  return ballot_confirmation_ == Confirmation::kStored &&
+         std::ranges::any_of(replicas_, [&](const ReplicaView& replica) {
+           const Report& report = replica.report;
+           return report.status.is_serving && report.status.ballot == get_issued_ballot() &&
+                  report.paired_address == address;
+         });
 }
 
 NodeStatus NodeSupervisor::get_status() const {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "control/replica_moves.h"
 #include "manager/graceful_stop.h"
 #include "manager/membership_changes.h"
 #include "manager/restored_backup.h"
@@ -180,6 +181,10 @@ bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
     return true;
   }
   if (!std::exchange(session.report, report)) schedule_admission(id);
+  if (const auto learner = learner_sessions_.find(session.hello.node_id);
+      learner != learner_sessions_.end() && learner->second == id) {
+    session.channel.send(supervisors_[session.hello.node_id].create_ballot_message());
+  }
   return true;
 }
 
@@ -289,6 +294,9 @@ void ReplicaDirectory::admit_session(SessionId id) {
   if (replica_index && observer_.is_node_addition_synced(hello.node_id)) {
     attach_session(id, *replica_index);
     observer_.handle_membership_sync();
+  } else if (is_learner(keeper_.get_stored_state().membership, hello.node_id,
+                        session.registration->address)) {
+    attach_learner(id);
   } else {
     if (is_planned(session) && session.report->status.is_intact) {
       observer_.handle_planned_replica(session.registration->address);
@@ -309,18 +317,25 @@ void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
   }
   attached_sessions_[key] = id;
   session.replica_index = replica_index;
-
-  const ClusterState& state = keeper_.get_stored_state();
-  send_failure_entries(session.channel.get_connection(), state.failure_log,
-                       session.hello.failure_log);
-  if (session.registration->membership_digest != get_membership_digest()) {
-    session.channel.send(state.membership);
-  }
+  send_stored_state(session);
   NodeSupervisor& supervisor = supervisors_[session.hello.node_id];
   supervisor.attach_replica(replica_index, session.channel);
   supervisor.handle_report(replica_index, *std::exchange(session.report, std::nullopt));
   session.poll_peer_id = get_client_poller().add_peer(session.channel);
   if (attached_sessions_.size() == 1) get_client_poller().start_reconnection_period();
+}
+
+void ReplicaDirectory::send_stored_state(Session& session) {
+  const ClusterState& state = keeper_.get_stored_state();
+  send_failure_entries(session.channel.get_connection(), state.failure_log,
+                       session.hello.failure_log);
+  if (session.registration->membership_digest != get_membership_digest()) {
+    // A deposed primary must not count its old acknowledgments under a later membership.
+    if (session.report->status.role == ReplicaRole::kPrimary) {
+      session.channel.send(supervisors_[session.hello.node_id].create_ballot_message());
+    }
+    session.channel.send(state.membership);
+  }
 }
 
 bool ReplicaDirectory::is_planned(const Session& session) const {
@@ -342,13 +357,18 @@ void ReplicaDirectory::refuse_session(SessionId id) {
 }
 
 void ReplicaDirectory::close_session(SessionId id) {
+  detach_session(id);
+  sessions_.erase(id);
+}
+
+void ReplicaDirectory::detach_session(SessionId id) {
   const NodeId node_id = sessions_.at(id).hello.node_id;
-  const std::optional<size_t> replica_index = sessions_.at(id).replica_index;
+  const std::optional<size_t> replica_index = std::exchange(sessions_.at(id).replica_index, {});
   const bool is_member =
       replica_index &&
       supervisors_[node_id].find_replica(sessions_.at(id).registration->address) == replica_index;
-  get_client_poller().remove_peer(sessions_.at(id).poll_peer_id);
-  sessions_.erase(id);
+  get_client_poller().remove_peer(std::exchange(sessions_.at(id).poll_peer_id, 0));
+  std::erase_if(learner_sessions_, [id](const auto& entry) { return entry.second == id; });
   if (replica_index) {
     attached_sessions_.erase({node_id, *replica_index});
     supervisors_[node_id].detach_replica(*replica_index, is_member);
@@ -369,18 +389,15 @@ void ReplicaDirectory::close_silent_sessions() {
 
 void ReplicaDirectory::handle_stored_change(const StateChange& change,
                                             std::span<const Bytes> messages) {
-  std::vector<SessionId> replaced_ids;
-  for (const auto& [key, id] : attached_sessions_) {
-    Session& session = sessions_.at(id);
-    for (const Bytes& message : messages) session.channel.send_encoded(message);
-    if (change.membership &&
-        supervisors_[key.first].find_replica(session.registration->address) != key.second) {
-      replaced_ids.push_back(id);
-    }
+  for (const Bytes& message : messages) {
+    for (const auto& [key, id] : attached_sessions_) sessions_.at(id).channel.send_encoded(message);
+    for (const auto& [key, id] : learner_sessions_) sessions_.at(id).channel.send_encoded(message);
   }
-  for (const SessionId id : replaced_ids) refuse_session(id);
   add_supervisors();
   if (change.membership || !change.failure_entries.entries.empty()) witnesses_.update_nodes();
+  if (change.membership) reassign_sessions();
+  // A promotion may have waited for the end of a move.
+  if (change.membership) run_election_steps();
   if (!change.ballots) return;
   for (NodeSupervisor& supervisor : supervisors_) supervisor.handle_stored_ballot();
 }

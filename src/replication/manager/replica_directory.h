@@ -56,6 +56,11 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // Counts the node's attached replicas whose disks have `min_version` of the membership or a later
   // one.
   size_t count_synced_replicas(NodeId node_id, uint64_t min_version) const;
+  // Returns whether the node's member or learner at `address` has synced the latest membership.
+  bool has_synced_membership(NodeId node_id, const std::string& address) const;
+  // The role is kDown unless the node's learner is connected.
+  ReplicaStatus get_learner_status(NodeId node_id) const;
+  void request_learner_report(NodeId node_id);
   bool has_attached_majority() const { return 2 * attached_sessions_.size() > replica_count_; }
   // Fails with kUnavailable, after merging the rest, if a node is not in the stored membership.
   Status merge_evidence(const StoreEvidence& evidence);
@@ -104,6 +109,12 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void schedule_admission(SessionId id);
   void admit_session(SessionId id);
   void attach_session(SessionId id, size_t replica_index);
+  void attach_learner(SessionId id);
+  void send_stored_state(Session& session);
+  // Keeps the connection open.
+  void detach_session(SessionId id);
+  // Gives each attached session its role in the stored membership: member, learner or none.
+  void reassign_sessions();
   // Returns whether the replica, which is not admitted, is about to become a member.
   bool is_planned(const Session& session) const;
   void refuse_session(SessionId id);
@@ -135,6 +146,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   std::map<SessionId, Session> sessions_;
   // By node id and replica index.
   std::map<std::pair<NodeId, size_t>, SessionId> attached_sessions_;
+  std::map<NodeId, SessionId> learner_sessions_;
   uint64_t digest_version_ = 0;
   uint64_t membership_digest_ = 0;
   Timer adoption_timer_;

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
 #include "control/quorum.h"
 
 namespace minitx {
@@ -43,8 +44,21 @@ Primary::Primary(const Hello& hello, std::string address, const Exclusion& store
   commit_groups_.push_back({last_lsn_, scheduler_.get_time(), payload.size()});
 }
 
-void Primary::update_followers(const NodeConfig& node) {
+void Primary::update_followers(NodeConfig node, const ReplicaMove* move) {
   std::vector<std::unique_ptr<FollowerLink>> old_links = std::exchange(links_, {});
+  if (learner_.link &&
+      (move == nullptr || move->destination.address != learner_.link->get_address())) {
+    old_links.push_back(std::exchange(learner_, {}).link);
+  }
+  if (move != nullptr) {
+    node.replicas[move->replica_index] = move->source;
+    if (!learner_.link) {
+      learner_.link = std::make_unique<FollowerLink>(context_, move->destination.address);
+    }
+    if (move->is_paired && !std::exchange(learner_.paired_index, move->replica_index)) {
+      learner_.pairing_lsn = last_lsn_;
+    }
+  }
   for (const ReplicaConfig& replica : node.replicas) {
     if (replica.address == context_.primary_address) {
       own_index_ = links_.size();
@@ -106,6 +120,7 @@ void Primary::handle_sealed_batch(ByteView batch) {
     commit_groups_.back().sealed_bytes += batch.size();
   }
   for (const auto& link : links_) link->handle_sealed_batch(batch);
+  if (learner_.link) learner_.link->handle_sealed_batch(batch);
 }
 
 template <typename Value>
@@ -113,6 +128,10 @@ Value Primary::get_majority_value(Value own_value, Value FollowerProgress::*fiel
   absl::InlinedVector<Value, kMaxReplicaCount> values;
   for (const auto& link : links_) values.push_back(link->get_progress().*field);
   values.insert(values.begin() + own_index_, own_value);
+  if (const auto index = learner_.paired_index;
+      index && is_rule_enabled(SafetyRule::kPairedLearner)) {
+    values[*index] = std::min(values[*index], learner_.link->get_progress().*field);
+  }
   if (const auto index = exclusion_.get_uncounted_index(); index && *index < values.size()) {
     values[*index] = {};
   }
@@ -167,6 +186,12 @@ void Primary::update_exclusion() {
     positions[index + (index >= own_index_)] = {progress.is_voter && links_[index]->is_responsive(),
                                                 progress.synced_lsn};
   }
+  if (learner_.paired_index) {
+    ExclusionTracker::ReplicaPosition& position = positions[*learner_.paired_index];
+    const FollowerProgress& progress = learner_.link->get_progress();
+    position.is_responsive_voter &= progress.is_voter && learner_.link->is_responsive();
+    position.synced_lsn = std::min(position.synced_lsn, progress.synced_lsn);
+  }
   if (exclusion_.update_positions(positions, get_persisted_lsn(), scheduler_.get_time())) {
     observer_.handle_report_change();
   }
@@ -191,6 +216,10 @@ void Primary::update_positions() {
     unpersisted_bytes_.release_bytes(synced_lsn);
     remove_commit_groups(synced_lsn);
   }
+  if (learner_.paired_index && synced_lsn >= learner_.pairing_lsn &&
+      !std::exchange(learner_.has_paired_majority, true)) {
+    observer_.handle_report_change();
+  }
   if (is_handing_over_) check_hand_over();
   observer_.handle_log_progress();
 }
@@ -204,6 +233,7 @@ ReadTicket Primary::register_read() {
     read_round_timer_.defer([this] {
       ++context_.read_round;
       for (const auto& link : links_) link->send_read_round();
+      if (learner_.paired_index) learner_.link->send_read_round();
     });
   }
   return context_.read_round + 1;
@@ -214,6 +244,7 @@ bool Primary::is_read_confirmed(ReadTicket ticket) {
 }
 
 bool Primary::forms_majority_with(std::span<const uint64_t> incarnations) const {
+  if (learner_.paired_index) return false;
   const size_t voter_count = std::ranges::count_if(links_, [&](const auto& link) {
     return link->get_progress().is_voter &&
            std::ranges::find(incarnations, link->get_incarnation()) != incarnations.end();
@@ -234,6 +265,7 @@ bool Primary::has_follower_majority() const {
 }
 
 bool Primary::has_majority_without(const FollowerLink& follower, Lsn lsn) const {
+  if (learner_.paired_index) return false;
   const size_t voter_count = std::ranges::count_if(links_, [&](const auto& link) {
     const FollowerProgress& progress = link->get_progress();
     return link.get() != &follower && progress.is_voter && progress.is_disk_healthy &&
@@ -261,7 +293,7 @@ bool Primary::has_healthy_follower_majority() const {
 Lsn Primary::get_retained_lsn() const {
   Lsn lsn = std::numeric_limits<Lsn>::max();
   for (const auto& link : links_) lsn = std::min(lsn, link->get_retained_lsn());
-  return lsn;
+  return learner_.link ? std::min(lsn, learner_.link->get_retained_lsn()) : lsn;
 }
 
 // The past syncs of a majority do not show a slow disk that the next record needs, because a
@@ -324,6 +356,7 @@ void Primary::send_heartbeats() {
   }
   context_.requests_hand_over = has_successor || observer_.is_failure_entry_unreachable();
   for (const auto& link : links_) link->send_heartbeat();
+  if (learner_.link) learner_.link->send_heartbeat();
   if (std::exchange(requests_hand_over_, has_successor) != has_successor) {
     observer_.handle_report_change();
   }

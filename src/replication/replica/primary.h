@@ -12,6 +12,7 @@
 #include "replica/backlog_limit.h"
 #include "replica/exclusion_tracker.h"
 #include "replica/follower_link.h"
+#include "replica/learner_link.h"
 
 namespace minitx {
 
@@ -42,7 +43,12 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
           const ReplicaOptions& options, Scheduler& scheduler, Network& network, LocalCopy& copy,
           Observer& observer);
 
-  void update_followers(const NodeConfig& node);
+  // `move` is the node's move, or nullptr.
+  void update_followers(NodeConfig node, const ReplicaMove* move);
+  // Returns Report::paired_address.
+  std::string get_paired_address() const {
+    return learner_.has_paired_majority ? learner_.link->get_address() : "";
+  }
   void handle_sealed_batch(ByteView batch);
   void handle_storage_progress() { update_positions(); }
   void handle_stored_exclusion(const Exclusion& stored);
@@ -67,6 +73,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   void expedite_records() override;
   void announce_request(size_t message_bytes) override {
     for (const auto& link : links_) link->announce_request(message_bytes);
+    if (learner_.link) learner_.link->announce_request(message_bytes);
   }
   bool has_unsent_announcement() const override {
     return std::ranges::any_of(links_, &FollowerLink::has_unsent_announcement);
@@ -131,6 +138,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   // In the order of the node's replicas, without the one at own_index_.
   std::vector<std::unique_ptr<FollowerLink>> links_;
   size_t own_index_ = 0;
+  LearnerLink learner_;
   ExclusionTracker exclusion_;
   // Never read. It keeps the record that starts the ballot in memory until the followers have it.
   std::optional<LogReader> start_record_reader_;

@@ -8,6 +8,7 @@
 #include "base/safety_rules.h"
 #include "control/administration_messages.h"
 #include "control/quorum.h"
+#include "control/replica_moves.h"
 #include "protocol/node_links.h"
 #include "replica/directory_release.h"
 
@@ -144,7 +145,10 @@ const NodeConfig* ReplicaCore::find_node() const {
   return node_id_ < config_.nodes.size() ? &config_.nodes[node_id_] : nullptr;
 }
 
+// The source of a move may remain the primary until the move ends.
 bool ReplicaCore::is_member(const std::string& address) const {
+  const ReplicaMove* move = find_move(membership_, node_id_);
+  if (move != nullptr && move->source.address == address) return true;
   const NodeConfig* node = find_node();
   return node != nullptr &&
          std::any_of(node->replicas.begin(), node->replicas.end(),
@@ -291,7 +295,8 @@ void ReplicaCore::raise_ballot(Ballot ballot) {
 bool ReplicaCore::handle_message(const Promote& promotion) {
   if (promotion.ballot != ballot_ || primary_ || is_exiting_ || !follower_.is_fenced() ||
       !copy_.is_intact() || copy_.get_log().get_last_lsn() != promotion.last_lsn ||
-      get_lsn_ballot(promotion.last_lsn) >= ballot_ || !is_member(address_)) {
+      get_lsn_ballot(promotion.last_lsn) >= ballot_ || !is_member(address_) ||
+      has_swapped_move(membership_, node_id_)) {
     return true;
   }
   ForkDetector& detector = copy_.get_fork_detector();
@@ -308,7 +313,7 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
   primary_ = std::make_unique<Primary>(
       create_hello(ConnectionPurpose::kReplication), address_, promotion.stored_exclusion, options_,
       scheduler_, replication_network_, copy_, static_cast<Primary::Observer&>(*this));
-  primary_->update_followers(*find_node());
+  primary_->update_followers(*find_node(), find_move(membership_, node_id_));
   update_image_location();
   manager_.schedule_report();
   return true;
@@ -392,7 +397,9 @@ void ReplicaCore::update_image_location() {
   const NodeConfig* node = find_node();
   if (node == nullptr) return;
   const auto replica = std::ranges::find(node->replicas, address_, &ReplicaConfig::address);
-  const auto index = static_cast<size_t>(replica - node->replicas.begin());
+  const size_t index = is_learner(membership_, node_id_, address_)
+                           ? find_move(membership_, node_id_)->replica_index
+                           : static_cast<size_t>(replica - node->replicas.begin());
   const size_t in_memory_count =
       options_.in_memory_replica_count.value_or(get_majority_count(node->replicas.size()));
   copy_.set_image_on_disk(index >= in_memory_count && !primary_ && !eviction_timer_.is_pending());

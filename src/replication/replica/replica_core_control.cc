@@ -290,6 +290,7 @@ Report ReplicaCore::create_report() {
       primary_ ? primary_->requests_hand_over() : follower_.is_hand_over_requested();
   report.reaches_follower_majority = follower_prober_.has_majority();
   if (primary_) report.exclusion = primary_->get_exclusion();
+  if (primary_) report.paired_address = primary_->get_paired_address();
   report.answering_manager_count = manager_.count_answering_managers();
   return report;
 }

@@ -3,6 +3,7 @@
 
 #include "base/errors.h"
 #include "control/manager_list.h"
+#include "control/replica_moves.h"
 #include "protocol/node_links.h"
 #include "replica/replica_core.h"
 
@@ -33,8 +34,9 @@ bool ReplicaCore::handle_message(const Membership& membership) {
   store_membership();
   config_.nodes = membership.nodes;
   prepare_routes(network_, config_.nodes);
+  for (const ReplicaMove& move : membership.moves) network_.prepare_route(move.destination.address);
   if (!is_member(address_)) step_down();
-  if (primary_) primary_->update_followers(*find_node());
+  if (primary_) primary_->update_followers(*find_node(), find_move(membership_, node_id_));
   if (participant_) participant_->update_membership(membership);
   follower_.check_membership();
   update_image_location();

@@ -94,6 +94,16 @@ struct Replacement {
   MINITX_FIELDS(node_id, replica_index, version, former_addresses)
 };
 
+// A replica that is being copied to another address. control/replica_moves.h has the steps.
+struct ReplicaMove {
+  NodeId node_id = 0;
+  uint32_t replica_index = 0;
+  ReplicaConfig source;
+  ReplicaConfig destination;
+  bool is_paired = false;
+  MINITX_FIELDS(node_id, replica_index, source, destination, is_paired)
+};
+
 // The current nodes, indexed by node id, and the managers.
 struct Membership {
   static constexpr MessageType kType = 4;
@@ -107,7 +117,9 @@ struct Membership {
   bool has_pending_managers = false;
   // These get the next node ids, each once all its replicas have connected to the leader.
   std::vector<NodeConfig> planned_nodes;
-  MINITX_FIELDS(version, nodes, replacements, managers, has_pending_managers, planned_nodes)
+  // Sorted by node id. A node has at most one.
+  std::vector<ReplicaMove> moves;
+  MINITX_FIELDS(version, nodes, replacements, managers, has_pending_managers, planned_nodes, moves)
 };
 
 // A version does not identify a membership, because managers that have lost their state reuse it.
