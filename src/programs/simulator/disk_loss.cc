@@ -144,9 +144,6 @@ class DiskLoss : FaultScript {
     }
     loses_manager_state_ = !scenario.uses_shared_store && random_.draw_chance(0.2);
     if (loses_manager_state_) {
-      for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
-        state_.ballots_at_manager_loss[node_id] = get_node_status(node_id).ballot;
-      }
       for (ServerFault& fault : manager_faults_) fault.kind = kEmpty;
       if (managers_.size() > 1 && random_.draw_chance(0.7)) manager_faults_[0].kind = kNone;
       for (ServerFault* fault : faults_) fault->is_revert_detectable = false;
@@ -182,6 +179,7 @@ class DiskLoss : FaultScript {
     if (!hides_last_updates_ && random_.draw_chance(0.7)) run_burst({300ms, 800ms});
     run_burst({100us, random_.draw_choice<Duration>({5ms, 50ms, 100ms})});
     record_persisted_lsns();
+    if (loses_manager_state_) record_ballots_at_manager_loss();
     for (const ServerFault* fault : faults_) {
       spdlog::debug("disk fault of {}: {}", fault->host->get_name(),
                     kDiskFaultNames.at(static_cast<size_t>(fault->kind)));
@@ -238,6 +236,13 @@ class DiskLoss : FaultScript {
         nodes_[node_id].persisted_lsn =
             std::max(nodes_[node_id].persisted_lsn, status.persisted_lsn);
       }
+    }
+  }
+
+  void record_ballots_at_manager_loss() {
+    for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
+      state_.ballots_at_manager_loss[node_id] =
+          std::ranges::max(get_replica_statuses(node_id), {}, &ReplicaStatus::ballot).ballot;
     }
   }
 
@@ -372,7 +377,10 @@ class DiskLoss : FaultScript {
           continue;
         }
         if (must_serve(node_id)) late_node_id = node_id;
-        if (late_node_id || status.wait_kind <= WaitKind::kElection) {
+        const bool is_catching_up =
+            status.wait_kind == WaitKind::kNoFollowers &&
+            std::ranges::all_of(cluster_.get_replicas(node_id), &Host::is_running);
+        if (late_node_id || is_catching_up || status.wait_kind <= WaitKind::kElection) {
           end_time = world.get_time() + kObservationTime;
         }
         statuses[node_id].is_available = false;

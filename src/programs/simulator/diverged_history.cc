@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "simulator/fault_script.h"
 #include "simulator/salvage_tool.h"
 
@@ -34,8 +36,12 @@ class DivergedHistory : FaultScript {
         check_salvage(state_, cluster_, {.choices = {.chosen_addresses = {chosen_address}}}));
     start_hosts(cluster_.get_hosts());
     const auto has_stopped = [&] {
-      const WaitKind kind = get_node_status(node_id).wait_kind;
-      return kind == WaitKind::kDataLoss || kind == WaitKind::kDivergedCopies;
+      // The returning disk is also a witness of the abandoned history of the other nodes.
+      return std::ranges::any_of(get_node_statuses(), [](const NodeStatus& node) {
+        return node.wait_kind == WaitKind::kDataLoss ||
+               node.wait_kind == WaitKind::kDivergedCopies ||
+               node.wait_kind == WaitKind::kOldCopies;
+      });
     };
     if (wait_until(has_stopped, kDetectionTimeout)) revert_cluster();
     start_cluster();

@@ -219,12 +219,18 @@ std::vector<PrimaryTerm> ReplicaCore::list_identifying_terms() {
   std::vector<PrimaryTerm> terms;
   if (!copy_.is_loaded() || !copy_.is_consistent()) return terms;
   const Ballot end_ballot = get_lsn_ballot(find_end_lsn(copy_.get_log()));
+  const auto has_missed_entry = [this](const PrimaryTerm& term) {
+    for (Ballot ballot = term.known_ballot + 1; ballot < term.ballot; ++ballot) {
+      if (failure_log_.find_entry(node_id_, ballot) != nullptr) return true;
+    }
+    return false;
+  };
   for (auto term = copy_.get_terms().rbegin(); term != copy_.get_terms().rend(); ++term) {
     // Every earlier term is part of the history of one that has served.
     const bool has_served = !terms.empty() || term->ballot <= end_ballot ||
                             std::ranges::count(failure_log_.get_entries_after(0), term->id,
                                                &FailureEntry::term_id) != 0;
-    if (has_served && (terms.empty() || term->is_forced ||
+    if (has_served && (terms.empty() || term->is_forced || has_missed_entry(*term) ||
                        failure_log_.is_ballot_reused(node_id_, term->ballot))) {
       terms.push_back(*term);
     }

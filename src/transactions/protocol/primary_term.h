@@ -34,13 +34,15 @@ inline Ballot find_diverged_ballot(std::span<const PrimaryTerm> left_terms,
 }
 
 // Returns whether two logs with these terms continue different histories. Their ballots then do not
-// tell which is newer.
+// tell which is newer. Each term must have served: a majority then has its first record, so every
+// later primary of the same history knows its ballot.
 inline bool have_diverged(std::span<const PrimaryTerm> left_terms,
                           std::span<const PrimaryTerm> right_terms) {
   const auto has_missed_term = [](std::span<const PrimaryTerm> terms,
                                   std::span<const PrimaryTerm> other_terms) {
     return !other_terms.empty() && std::ranges::any_of(terms, [&](const PrimaryTerm& term) {
-      return term.is_forced && term.known_ballot < other_terms.back().ballot &&
+      const Ballot other_ballot = other_terms.back().ballot;
+      return (term.is_forced || other_ballot < term.ballot) && term.known_ballot < other_ballot &&
              std::ranges::count(other_terms, term) == 0;
     });
   };

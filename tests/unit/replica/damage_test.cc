@@ -192,6 +192,48 @@ TEST_F(DamageTest, SoleReplicaReportsDamageToItsLastDurableUpdate) {
   EXPECT_THAT(machine.fatal_error.message(), testing::HasSubstr("invalid log frame"));
 }
 
+class FirstBlockDamageTest : public DamageTest,
+                             public testing::WithParamInterface<std::tuple<size_t, char>> {};
+
+// The block holds the only frame of its segment, and power fails right after the durable result.
+TEST_P(FirstBlockDamageTest, DurableUpdateIsKeptOrItsLossIsReported) {
+  const auto [replica_count, fill_byte] = GetParam();
+  start_cluster(replica_count);
+  if (replica_count == 3) isolate_machine(get_replica(2));
+  TestMachine& machine = get_replica(0);
+  uint64_t update_count = 0;
+  std::string segment_name;
+  while (segment_name.empty()) {
+    ASSERT_LT(++update_count, 200);
+    const Bytes value = fmt::format("update {:08}", update_count);
+    ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1).write(0, 8, value)).committed);
+    for (const auto& [name, content] : machine.disk.take_snapshot()) {
+      Bytes block(std::min<uint64_t>(content.get_size(), kDiskBlockBytes), '\0');
+      content.read(0, block);
+      if (name.starts_with("log-") && block.find(value) != Bytes::npos) segment_name = name;
+    }
+  }
+  for (TestMachine& other : machines_) other.lose_power();
+  machine.disk.find_file(segment_name)->write_durably(0, Bytes(kDiskBlockBytes, fill_byte));
+
+  const StatusOr<SalvageResult> salvage = salvage_machines(world_, config_, machines_);
+  ASSERT_EQ(salvage.status().message(), "");
+  EXPECT_EQ(salvage->plan.is_lossless(), replica_count > 1);
+  EXPECT_EQ(salvage->read_counter(), update_count - (replica_count == 1));
+
+  world_.get_network().heal_partitions();
+  for (TestMachine& other : machines_) start_machine(other);
+  if (replica_count > 1) {
+    EXPECT_EQ(read_counter(), update_count);
+  } else {
+    wait_until([&] { return !machine.fatal_error.ok(); });
+    EXPECT_EQ(machine.fatal_error.code(), StatusCode::kCorruption);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCountsAndFillBytes, FirstBlockDamageTest,
+                         testing::Combine(testing::Values(1, 2, 3), testing::Values('\0', 'x')));
+
 TEST_F(DamageTest, SoleReplicaReportsTheTruncationOfItsLastDurableUpdate) {
   start_cluster(1);
   const Bytes value = "the last durable value";
