@@ -66,6 +66,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | File system | [filesystem-directory-index](filesystem-directory-index.md) | A hash index that inserts in one exchange. |
 | | [filesystem-placement](filesystem-placement.md) | New directories avoid a node that is down, and why paths have no replicated version. |
 | | [filesystem-free-space](filesystem-free-space.md) | Guessing free inodes, cells and blocks. |
+| | [filesystem-lookups](filesystem-lookups.md) | Lookups in one exchange. |
 | | [online-check](online-check.md) | Checking the file system while clients run. |
 | | [mount-coherence](mount-coherence.md) | Page cache, removal races, `fsync` after a rollback and interrupts in the mount, and their cost. |
 | | [mount-without-dirty-pages](mount-without-dirty-pages.md) | Why shared mappings fail, and how the kernel's sizes, pages and permissions are corrected. |

@@ -29,8 +29,8 @@ Of 80 new or changed test functions that ran on 0.4.0, 34 failed there. The othe
 
 | Suite | Linux 7.3 | Debian's Linux 6.1.0-61, emulated by QEMU |
 |---|---|---|
-| pjdfstest 85a8aea, with `--allow-other` | 8,798 of 8,798 | Did not finish in 35 minutes |
-| `fsx -R -W` of xfstests 51346b3c: plain, AIO, io_uring and `O_DIRECT`, and changed to draw one of two mounts for each operation | 7 runs of 5,000 operations | 7 runs of 1,500, before the last fixes |
+| pjdfstest 85a8aea, with `--allow-other` | 8,798 of 8,798 | 8,798 of 8,798 on commit 2fe0c6d, divided among three guests |
+| `fsx -R -W` of xfstests 51346b3c: plain, AIO, io_uring and `O_DIRECT`, and changed to draw one of two mounts for each operation | 7 runs of 5,000 operations | 7 runs of 1,500, before the last fixes; the four on one mount again with 3,000, on commit 2fe0c6d |
 | `tests/integration/test_mount*.py` | 443 passed, with 24 expected failures | One case each of 186 test functions, with `FOPEN_NOFLUSH`: 172 passed, with 12 expected failures and 2 skips |
 | `test_mount_histories.py` with `MINITX_MOUNT_FAULT_ROUNDS=8` | No wrong result in 32 faults and 4 killed mounts, with 7,599 appends and 157 `EIO` | Not run |
 
