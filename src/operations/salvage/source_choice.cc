@@ -29,10 +29,24 @@ ForkDetector load_fork_detector(const SourceSummary& source) {
   return detector;
 }
 
+// Omits the last terms if they have no data record, because a later primary need not know those.
+std::span<const PrimaryTerm> get_identifying_terms(const SurvivingLog& log) {
+  std::span<const PrimaryTerm> terms = log.source->copy.terms;
+  const auto is_data_of_last_term = [&](Lsn lsn) {
+    return get_lsn_index(lsn) != 0 && get_lsn_ballot(lsn) >= terms.back().ballot;
+  };
+  while (!terms.empty() && !terms.back().is_forced &&
+         std::ranges::none_of(log.source->copy.ballot_ends, is_data_of_last_term)) {
+    terms = terms.first(terms.size() - 1);
+  }
+  return terms;
+}
+
 bool have_diverged_logs(const SurvivingLog& left, const SurvivingLog& right) {
   const ForkDetector left_detector = load_fork_detector(*left.source);
   const ForkDetector right_detector = load_fork_detector(*right.source);
-  return have_diverged(left.source->copy.terms, right.source->copy.terms) ||
+  return find_diverged_ballot(left.source->copy.terms, right.source->copy.terms) != 0 ||
+         have_diverged(get_identifying_terms(left), get_identifying_terms(right)) ||
          std::ranges::any_of(left.ballot_ends, [&](Lsn lsn) {
            return left_detector.get_digests().contradicts(
                right_detector.get_digests().find_position(right.find_record_up_to(lsn)));

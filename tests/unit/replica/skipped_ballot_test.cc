@@ -43,5 +43,21 @@ TEST_P(SkippedBallotTest, AbandonedDiskWithHigherBallotTruncatesNoDurableUpdate)
 
 INSTANTIATE_TEST_SUITE_P(TermCounts, SkippedBallotTest, testing::Values(1, 2));
 
+using UnservedTermTest = RecoveryCluster;
+
+TEST_F(UnservedTermTest, SalvageNeedsNoChoice) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(1s);
+  isolate_machine(get_replica(0));
+  world_.get_network().partition_hosts(get_replica(1).address, get_replica(2).address);
+  wait_until([&] { return get_replica(1).get_status().synced_lsn == make_lsn(2, 0); });
+  get_replica(1).lose_power();
+  world_.get_network().get_options().reset_after_partition_probability = 1;
+  world_.get_network().heal_partitions();
+  increment_counter();
+  EXPECT_EQ(salvage_cluster().read_counter(), 2);
+}
+
 }  // namespace
 }  // namespace minitx
