@@ -67,6 +67,7 @@ def test_commands_manage_a_pool(start_cluster, tmp_path):
     assert "1 PiB" in cluster.run("fs", "pool", "list").stdout.replace(".00", "")
     report = cluster.run_json("fs", "check")
     assert (report["consistent"], report["pool_count"], report["extent_count"]) == (True, 2, 1)
+    assert cluster.run_json("fs", "check", "--online") == report
 
     for arguments, message in [
         (["pool", "create", "disk", "--size", "1MiB"], "exists"),

@@ -1,11 +1,13 @@
 #include "salvage/backup_client.h"
 
+#include <algorithm>
 #include <map>
 #include <thread>
 
 #include "backup/catalog.h"
 #include "base/durations.h"
 #include "base/errors.h"
+#include "base/read_pointers.h"
 #include "protocol/item_validation.h"
 #include "runtime/linux_disk.h"
 #include "runtime/temporary_file.h"
@@ -54,19 +56,33 @@ class BackupClient final : public Client {
   TransactionResult evaluate_items(const Minitransaction& transaction) {
     TransactionResult result{.durable = true, .attempt_count = 1};
     ItemValidator validator;
+    IndirectReadValidator indirect_validator;
+    const bool has_indirect_read =
+        std::ranges::count(transaction.get_items(), ItemKind::kIndirectRead,
+                           &Minitransaction::Item::kind) > 0;
     uint32_t compare_index = 0;
     for (const Minitransaction::Item& item : transaction.get_items()) {
       const StatusOr<uint64_t> node_bytes = get_node_size(item.node_id);
       if (!node_bytes.ok()) return {node_bytes.status()};
       if (Status status = validator.validate_item(item, *node_bytes); !status.ok()) return {status};
+      if (has_indirect_read) {
+        const Status status = indirect_validator.validate_item(item, transaction.get_data(item));
+        if (!status.ok()) return {status};
+      }
       // The data map is not in a backup.
       if (item.offset >= *node_bytes) return refuse_request();
       if (item.kind == ItemKind::kWrite && item.mask_length + item.reference_count == 0) continue;
-      if (item.kind != ItemKind::kRead && item.kind != ItemKind::kCompare) return refuse_request();
-      Bytes actual(item.length, '\0');
-      const Status status = nodes_[item.node_id].file.read_bytes(item.offset, actual);
+      if (is_modification(item.kind)) return refuse_request();
+      std::optional<uint64_t> offset = item.offset;
+      if (item.kind == ItemKind::kIndirectRead) {
+        offset = follow_read_pointers(
+            transaction.get_data(item), item.length, *node_bytes,
+            [&](uint32_t read_index) -> ByteView { return result.reads[read_index]; });
+      }
+      Bytes actual(offset ? item.length : 0, '\0');
+      const Status status = nodes_[item.node_id].file.read_bytes(offset.value_or(0), actual);
       if (!status.ok()) return {status};
-      if (item.kind == ItemKind::kRead) {
+      if (is_read(item.kind)) {
         result.reads.push_back(std::move(actual));
         continue;
       }
