@@ -52,6 +52,7 @@ def run_campaign(arguments: argparse.Namespace) -> int:
             min(arguments.faults_per_run, arguments.faults - first_fault), seed,
             tuple(arguments.only), arguments.max_overlap, arguments.rate, arguments.etcd,
             arguments.keep, restore_count=arguments.restores,
+            share_host_disks=replica_count > 1 and random.Random(f"disks-{seed}").random() < 0.5,
         )
         for first_fault, seed, replica_count in zip(
             first_faults, itertools.count(arguments.seed), itertools.cycle(arguments.replicas)
@@ -222,9 +223,11 @@ def add_remote_commands(commands: "argparse._SubParsersAction[argparse.ArgumentP
 
     client = commands.add_parser("client", help="run one recording client until SIGTERM")
     client.set_defaults(handler=lambda arguments: run_client(
-        arguments.cluster, arguments.history, arguments.client_id, arguments.rate, arguments.clock
+        arguments.cluster, arguments.history, arguments.client_id, arguments.rate, arguments.clock,
+        arguments.read_node_id,
     ))
     client.add_argument("--client-id", type=int, required=True)
+    client.add_argument("--read-node-id", type=int, help="only read, and only this node")
 
     episode = commands.add_parser("episode", help="record an externally injected fault")
     episode.set_defaults(handler=record_episode)

@@ -24,6 +24,7 @@ from promises.faults.damage import wait_for_repair
 from promises.faults.promotions import force_promotion, get_last_follower
 from promises.faults.waits import wait_for_successor
 from promises.history import History, load_history, load_node_states
+from promises.journals import count_journal_links, count_journal_recoveries
 from promises.recorder import SESSIONS_PER_CLIENT
 from promises.records import RecordWriter
 from promises.summary import summarize_history
@@ -59,6 +60,8 @@ class RunOptions:
     restore_count: int = 1
     # Otherwise the seed selects the number of managers.
     has_one_manager: bool = False
+    # See ClusterOptions.
+    share_host_disks: bool = False
 
 
 @dataclass
@@ -126,6 +129,9 @@ class Run:
         proxied_count = self.pool.get_proxied_count()
         context.coverage["proxied_client_episodes"] += proxied_count
         context.coverage["direct_client_episodes"] += len(self.pool.clients) - proxied_count
+        link_counts = count_journal_links(self.cluster.replicas).values()
+        context.coverage["journaled_follower_episodes"] += sum(link_counts)
+        context.coverage["shared_journal_episodes"] += sum(count > 1 for count in link_counts)
         descriptions = []
         active = []
         for fault in faults:
@@ -212,6 +218,7 @@ def check_final_state(cluster: Cluster, pool: ClientPool, report: RunReport) -> 
     history.first_upgraded_session_id = pool.first_upgraded_client_id * SESSIONS_PER_CLIENT
     report.violations += check_history(history)
     report.totals.update(summarize_history(history))
+    report.totals["journal_recoveries"] = count_journal_recoveries(cluster.replicas)
     cluster.wait_until_unlocked()
     context = create_context(cluster, pool, random.Random(report.options.seed))
     if {"replicas", "network"} <= cluster.get_capabilities():
@@ -228,13 +235,11 @@ def check_final_state(cluster: Cluster, pool: ClientPool, report: RunReport) -> 
 def choose_cluster_options(options: RunOptions) -> ClusterOptions:
     generator = random.Random(f"settings-{options.seed}")
     settings = {key: value for key, value in OPTIONAL_SETTINGS.items() if generator.random() < 0.5}
-    if options.seed % 5 == 4:
-        settings["client_confirms_reads"] = True
     release = options.release_directory
     program = get_release_program(release) if release else MINITX
     return ClusterOptions(
         options.replica_count, NODE_SIZE, options.use_etcd,
-        use_proxies=not options.uses_only_release,
+        use_proxies=not options.uses_only_release, share_host_disks=options.share_host_disks,
         manager_count=1 if release or options.has_one_manager or options.seed % 4 == 3 else 3,
         program=program, tool_program=program if options.uses_only_release else MINITX,
         settings={} if release else settings,

@@ -1,9 +1,11 @@
 """Keeps a number of recording client processes running, replacing those that exit."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -35,6 +37,14 @@ def start_command(
         host.wrap_command([sys.executable, "-m", "promises", *map(str, arguments)]),
         env=environment,
     )
+
+
+def has_commit(session_file: Path, start_offset: int) -> bool:
+    if not session_file.exists():
+        return False
+    with session_file.open("rb") as file:
+        file.seek(start_offset)
+        return b'"committed"' in file.read()
 
 
 class ClientPool:
@@ -78,6 +88,25 @@ class ClientPool:
         self._drain_clients([client for client in self.clients if client.host == host])
         self.replace_exited_clients()
 
+    @contextlib.contextmanager
+    def run_reader(self, host: Host, node_id: int) -> Iterator[ClientProcess]:
+        """Records one more client, which only reads `node_id`, and so never waits for an update.
+
+        Enters once each of its sessions has committed.
+        """
+        reader = self._start_client(host, "--read-node-id", node_id)
+        try:
+            paths = get_session_files(self._directory, reader.client_id).values()
+            wait_until(
+                lambda: all(has_commit(path, 0) for path in paths),
+                f"a read in every session of client-{reader.client_id}",
+            )
+            yield reader
+        finally:
+            reader.process.kill()
+            reader.process.wait()
+        self._check_exit_code(reader)
+
     def wait_for_progress(self) -> None:
         history_sizes = self._get_history_sizes()
         wait_until(lambda: self._has_progress_since(history_sizes), "a commit in every session")
@@ -88,14 +117,8 @@ class ClientPool:
     def _has_progress_since(self, history_sizes: dict[Path, int]) -> bool:
         """Whether each running session has recorded a commit beyond its size in the argument."""
         self.replace_exited_clients()
-        for path in self._get_session_files():
-            if not path.exists():
-                return False
-            with path.open("rb") as file:
-                file.seek(history_sizes.get(path, 0))
-                if b'"committed"' not in file.read():
-                    return False
-        return True
+        paths = self._get_session_files()
+        return all(has_commit(path, history_sizes.get(path, 0)) for path in paths)
 
     def drain_clients(self) -> None:
         """Stops each client after it has learned the durable outcome of all its operations."""
@@ -120,7 +143,7 @@ class ClientPool:
             for path in get_session_files(self._directory, client.client_id).values()
         ]
 
-    def _start_client(self, host: Host) -> ClientProcess:
+    def _start_client(self, host: Host, *arguments: object) -> ClientProcess:
         client_id = self._next_client_id
         self._next_client_id += 1
         # Only faults that also drop packets stop a client's clock.
@@ -128,7 +151,7 @@ class ClientPool:
         clock = FaultClock(clock_file) if host.namespace else None
         uses_release = self._uses_only_release or client_id % 2
         process = start_command(
-            host, *self._arguments, "--client-id", client_id, clock=clock,
+            host, *self._arguments, "--client-id", client_id, *arguments, clock=clock,
             release_directory=self._release_directory if uses_release else None,
         )
         return ClientProcess(client_id, host, process, clock)

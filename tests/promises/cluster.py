@@ -37,6 +37,8 @@ class ClusterOptions:
     # Without namespaces the hosts are loopback addresses, which the calling process can reach.
     use_namespaces: bool = True
     use_fault_disks: bool = True
+    # The replicas of a host share one disk, and so one host journal. Otherwise each has its own.
+    share_host_disks: bool = False
     # Hosts in namespaces always use TLS.
     use_tls: bool = False
     # Runs a proxy on every server host, and on some of the client hosts.
@@ -67,6 +69,7 @@ class Cluster:
             raise PermissionError("use_etcd=True requires network namespaces")
         self._use_fault_disks = options.use_fault_disks and can_mount_disks()
         self._network: Network | None = None
+        self._disks: dict[Path, FaultDisk] = {}  # By mount point.
         # Whether wait_until_healthy starts the replicas that `replace` and `add-nodes` have added.
         self.follows_membership = False
 
@@ -91,6 +94,7 @@ class Cluster:
         available = {
             "network": self._use_namespaces,
             "disk": self._use_fault_disks,
+            "own_disks": not self.options.share_host_disks,
             "replicas": self.options.replica_count > 1,
             "managers": self.options.manager_count > 1 and not self.options.use_etcd,
             "manager_disks": not self.options.use_etcd,
@@ -107,6 +111,14 @@ class Cluster:
     def get_host_servers(self, host: Host) -> list[Server]:
         """Includes the host's proxy."""
         return [server for server in self.get_servers() + self.proxies if server.host == host]
+
+    def get_power_domain(self, servers: list[Server]) -> list[Server]:
+        """Returns `servers`, and with shared disks every process on the hosts of its replicas."""
+        if not self.options.share_host_disks:
+            return servers
+        hosts = dict.fromkeys(server.host for server in servers if server.node_id is not None)
+        neighbors = [server for host in hosts for server in self.get_host_servers(host)]
+        return list(dict.fromkeys(servers + neighbors))
 
     def get_replicas(self, node_id: int) -> list[Server]:
         return [server for server in self.replicas if server.node_id == node_id]
@@ -301,7 +313,10 @@ class Cluster:
         lines = []
         for line in self.cluster_file.read_text().splitlines():
             # A data directory is a subdirectory of its disk, as in a deployment.
-            lines.append(re.sub(r'(data_directory = "[^"]+)', r"\1/data", line))
+            if self.options.share_host_disks and "/node-" in line:
+                lines.append(re.sub(r'(address = "([\d.]+):.*)/node-', r"\1/host-\2/node-", line))
+            else:
+                lines.append(re.sub(r'(data_directory = "[^"]+)', r"\1/data", line))
             if line == "[settings]":
                 settings = {**DEFAULT_SETTINGS, **self.options.settings}
                 if self.options.use_proxies and not self._network:
@@ -368,8 +383,15 @@ class Cluster:
         mount_point = self.directory / config["data_directory"].removesuffix("/data")
         server = self._add_server(mount_point.name, host, command)
         server.port = int(port)
+        disk_directory = server.backing_directory
+        if self.options.share_host_disks and server.name.startswith("node-"):
+            mount_point = mount_point.parent
+            disk_directory = disk_directory.with_name(mount_point.name)
+            server.backing_directory = server.data_directory = disk_directory / server.name
         if self._use_fault_disks:
-            server.disk = FaultDisk(server.backing_directory, mount_point)
+            if mount_point not in self._disks:
+                self._disks[mount_point] = FaultDisk(disk_directory, mount_point)
+            server.disk = self._disks[mount_point]
         return server
 
     def _add_server(self, name: str, host: Host, command: list[str]) -> Server:

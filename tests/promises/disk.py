@@ -30,7 +30,9 @@ class FaultDisk:
             raise OSError(f"fault_disk exited: command={command} exit_code={self._process.wait()}")
 
     def close(self) -> None:
-        self._process.communicate()
+        """Each server on the disk calls this."""
+        if self._process.returncode is None:
+            self._process.communicate()
 
 
 def can_mount_disks() -> bool:

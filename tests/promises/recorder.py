@@ -28,11 +28,14 @@ MAX_UNKNOWN_COUNT = 8
 
 
 class RecordingSession:
-    def __init__(self, client: minitx.Client, session_id: int, path: Path, clock: str) -> None:
+    def __init__(
+        self, client: minitx.Client, session_id: int, path: Path, clock: str,
+        read_node_id: int | None = None,
+    ) -> None:
         self._session_id = session_id
         self._writer = RecordWriter(path, clock)
         self._random = random.Random()
-        self._workload = Workload(client.get_node_count(), self._random)
+        self._workload = Workload(client.get_node_count(), self._random, read_node_id)
         self._early_ratio = EARLY_RATIOS[session_id % SESSIONS_PER_CLIENT]
         self._sequence = 0
         self._tags: dict[int, int] = {}  # By transaction_id.
@@ -167,7 +170,8 @@ def get_session_files(directory: Path, client_id: int) -> dict[int, Path]:
 
 
 def run_client(
-    cluster_file: Path, directory: Path, client_id: int, rate: float, clock: str
+    cluster_file: Path, directory: Path, client_id: int, rate: float, clock: str,
+    read_node_id: int | None = None,
 ) -> None:
     """Returns after SIGTERM, or once a session has filled its slot.
 
@@ -183,7 +187,7 @@ def run_client(
         burst_rate = rate / len(MIXED_EARLY_RATIOS) / 2
         threads = [
             threading.Thread(
-                target=RecordingSession(client, session_id, path, clock).run_workload,
+                target=RecordingSession(client, session_id, path, clock, read_node_id).run_workload,
                 args=(stop, burst_rate),
             )
             for session_id, path in get_session_files(directory, client_id).items()

@@ -24,6 +24,8 @@ class Server:
         self.port = 0
         # The real location of the files, also when `disk` mirrors them elsewhere.
         self.backing_directory = directory / "disks" / name
+        # Inside `backing_directory`, or the same on a disk that several replicas share.
+        self.data_directory = self.backing_directory / "data"
         self.disk: FaultDisk | None = None
         self.log_file = directory / f"{name}.log"
         # Whether a fault explains an exit of the current process.

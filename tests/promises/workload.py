@@ -19,7 +19,11 @@ def get_zipf_weights(count: int, exponent: float) -> list[float]:
 
 
 class Workload:
-    def __init__(self, node_count: int, generator: random.Random) -> None:
+    def __init__(
+        self, node_count: int, generator: random.Random, read_node_id: int | None = None
+    ) -> None:
+        """With `read_node_id`, every operation only reads that node."""
+        self._read_node_id = read_node_id
         self._node_ids = range(node_count)
         self._random = generator
         self._node_weights = get_zipf_weights(node_count, 0.7)
@@ -38,6 +42,8 @@ class Workload:
         return self._is_retry_scheduled
 
     def generate_items(self) -> list[Item]:
+        if self._read_node_id is not None:
+            return self._generate_chain(self._read_node_id)
         is_retry = self._is_retry_scheduled
         self._has_failed_compare = self._is_retry_scheduled = False
         if is_retry:
@@ -82,8 +88,10 @@ class Workload:
         return [Item("read", *address) for address in self._last_addresses]
 
     def _generate_indirect_read(self) -> list[Item]:
+        return self._generate_chain(self._choose_node())
+
+    def _generate_chain(self, node_id: int) -> list[Item]:
         """Follows a chain through registers 0 to 6, which are busy and have the same size."""
-        node_id = self._choose_node()
         return [Item("read", node_id, self._random.randrange(7))] + [
             Item("follow", node_id, self._random.randrange(4)) for _ in range(2)
         ]

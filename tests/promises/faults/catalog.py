@@ -2,16 +2,19 @@
 
 from promises.faults.context import Fault
 from promises.faults.damage import empty_disk, flip_disk_bits, restore_old_disk
+from promises.faults.detector import DETECTOR_FAULTS
 from promises.faults.disk_loss import (
     destroy_current_disks, destroy_follower_disks, destroy_host_in_power_failure,
     empty_and_revert_disks, revert_disk_of_incomplete_node,
 )
 from promises.faults.disks import fail_syncs, fill_disk, load_image_slowly, slow_syncs, stall_syncs
+from promises.faults.exclusions import EXCLUSION_FAULTS
+from promises.faults.journals import JOURNAL_FAULTS
 from promises.faults.managers import (
     lose_leading_manager_host, lose_manager_disk, lose_manager_state,
     lose_manager_state_without_resume,
 )
-from promises.faults.old_disks import revert_node_disks
+from promises.faults.old_disks import WITNESS_FAULTS, revert_node_disks
 from promises.faults.partitions import (
     freeze_primary_with_client, isolate_client, isolate_host, isolate_host_from_servers,
     isolate_primary_with_client, lose_packets, partition_hosts, partition_one_way,
@@ -77,9 +80,11 @@ FAULTS = [
     Fault(destroy_host_in_power_failure, ("disk",), must_be_first=True),
     Fault(revert_disk_of_incomplete_node, ("replicas", "network", "disk"), must_be_first=True),
     Fault(empty_and_revert_disks, ("replicas", "network", "disk"), must_be_first=True),
-    Fault(destroy_follower_disks, ("replicas", "disk"), must_be_first=True),
-    Fault(destroy_current_disks, ("replicas", "network", "disk"), must_be_first=True),
-    Fault(salvage_sound_disks, ("disk", "manager_disks"), must_be_first=True),
-    Fault(salvage_old_disks, ("disk", "manager_disks"), must_be_first=True),
+    Fault(destroy_follower_disks, ("replicas", "disk", "own_disks"), must_be_first=True),
+    Fault(destroy_current_disks, ("replicas", "network", "disk", "own_disks"), must_be_first=True),
+    Fault(salvage_sound_disks, ("disk", "own_disks", "manager_disks"), must_be_first=True),
+    Fault(salvage_old_disks, ("disk", "own_disks", "manager_disks"), must_be_first=True),
 ]
-ALL_FAULTS = FAULTS + SCHEDULES
+ALL_FAULTS = (
+    FAULTS + SCHEDULES + DETECTOR_FAULTS + EXCLUSION_FAULTS + JOURNAL_FAULTS + WITNESS_FAULTS
+)

@@ -61,7 +61,7 @@ class FaultContext:
 @dataclass(frozen=True)
 class Fault:
     function: Callable[[FaultContext], Steps]
-    # Any of "network", "disk", "replicas", "managers" and "manager_disks".
+    # Any of "network", "disk", "own_disks", "replicas", "managers" and "manager_disks".
     requirements: tuple[str, ...] = ()
     # Destroys a disk, or waits for the cluster. Only the first fault of an episode may.
     must_be_first: bool = False
@@ -86,6 +86,9 @@ def kill_servers(context: FaultContext, servers: list[Server]) -> None:
 
 def cut_power(context: FaultContext, servers: list[Server]) -> None:
     """Freezes the disks first, so that no process can react to an I/O error."""
+    disks = {server.disk for server in servers} - {None}
+    omitted = [each for each in set(context.cluster.replicas) - set(servers) if each.disk in disks]
+    assert not omitted, f"replicas share a disk that loses power: {get_names(omitted)}"
     context.record_crash(servers)
     for server in servers:
         server.send_disk_command("freeze")

@@ -39,7 +39,7 @@ def install_copy(server: Server, suffix: str) -> None:
 
 
 def is_directory_intact(server: Server) -> bool:
-    command = [MINITX, "inspect", str(server.backing_directory / "data")]
+    command = [MINITX, "inspect", str(server.data_directory)]
     return subprocess.run(command, capture_output=True).returncode == 0
 
 

@@ -13,8 +13,8 @@ from promises.faults.damage import copy_disk, erase_disk, install_copy, stop_for
 from promises.faults.old_disks import inform_managers
 from promises.faults.partitions import get_links
 from promises.faults.waits import (
-    create_resume_command, get_current_status, wait_until_available, wait_until_refused,
-    wait_until_witness_is_awaited,
+    create_resume_command, get_current_status, wait_for_failback, wait_until_available,
+    wait_until_refused, wait_until_witness_is_awaited,
 )
 from promises.server import Server
 
@@ -94,9 +94,15 @@ def choose_lagging_follower(context: FaultContext) -> tuple[Server, list[Server]
 
 
 def revert_disk_of_incomplete_node(context: FaultContext) -> Steps:
+    follower, (absent, reverted) = choose_lagging_follower(context)
+    return revert_one_holder(context, follower, absent, reverted)
+
+
+def revert_one_holder(
+    context: FaultContext, follower: Server, absent: Server, reverted: Server
+) -> Steps:
     """After a power failure, one holder of an update is reverted. The other must be awaited."""
     cluster = context.cluster
-    follower, (absent, reverted) = choose_lagging_follower(context)
     context.record_failure()
     copy_disk(reverted, ".old")
     with hide_update(context, follower):
@@ -148,8 +154,7 @@ def destroy_follower_disks(context: FaultContext) -> Steps:
     cluster = context.cluster
     replicas = cluster.get_replicas(context.focus_node_id)
     managers = [server for server in cluster.managers if server.port]
-    if len(managers) > 1:
-        wait_until(lambda: replicas[0] in cluster.wait_until_healthy(), "the pending failback")
+    wait_for_failback(cluster, context.focus_node_id)
     primaries = cluster.wait_until_healthy()
     followers = [server for server in replicas if server not in primaries]
     managers = context.generator.choice([[], managers])

@@ -53,10 +53,14 @@ def fill_disk(context: FaultContext) -> Steps:
 
 
 def fail_syncs(context: FaultContext) -> Steps:
-    """The replica may exit, so this counts as a crash."""
-    server = context.choose_replica()
-    context.record_crash([server])
-    server.is_exit_expected = True
-    server.send_disk_command("sync_error")
-    yield server.name
-    server.start_process()
+    """The replicas on the disk may exit, so this counts as their crash."""
+    disk = context.choose_replica().disk
+    assert disk
+    servers = [server for server in context.cluster.replicas if server.disk == disk]
+    context.record_crash(servers)
+    for server in servers:
+        server.is_exit_expected = True
+    disk.send_command("sync_error")
+    yield get_names(servers)
+    for server in servers:
+        server.start_process()

@@ -7,20 +7,25 @@ from promises.faults.context import (
     FaultContext, Steps, crash_servers, cut_power, get_names, start_servers,
 )
 from promises.faults.partitions import get_links
+from promises.server import Server
+
+
+def lose_power(context: FaultContext, servers: list[Server]) -> Steps:
+    return crash_servers(context, context.cluster.get_power_domain(servers), cut_power)
 
 
 def lose_replica_power(context: FaultContext) -> Steps:
-    return crash_servers(context, [context.choose_replica()], cut_power)
+    return lose_power(context, [context.choose_replica()])
 
 
 def lose_node_power(context: FaultContext) -> Steps:
-    return crash_servers(context, context.cluster.get_replicas(context.focus_node_id), cut_power)
+    return lose_power(context, context.cluster.get_replicas(context.focus_node_id))
 
 
 def lose_subset_power(context: FaultContext) -> Steps:
     servers = context.cluster.get_servers()
     count = context.generator.randint(2, len(servers) - 1)
-    return crash_servers(context, context.generator.sample(servers, count), cut_power)
+    return lose_power(context, context.generator.sample(servers, count))
 
 
 def lose_cluster_power(context: FaultContext) -> Steps:
@@ -40,7 +45,7 @@ def lose_host_silently(context: FaultContext) -> Steps:
 
 
 def crash_during_recovery(context: FaultContext) -> Steps:
-    servers = context.cluster.get_replicas(context.focus_node_id)
+    servers = context.cluster.get_power_domain(context.cluster.get_replicas(context.focus_node_id))
     cut_power(context, servers)
     for _ in range(context.generator.randint(1, 3)):
         start_servers(context, servers)
@@ -52,7 +57,7 @@ def crash_during_recovery(context: FaultContext) -> Steps:
 
 def lose_power_on_slow_disks(context: FaultContext) -> Steps:
     """Leaves the oldest undurable acknowledgments that a working disk allows."""
-    servers = context.cluster.get_replicas(context.focus_node_id)
+    servers = context.cluster.get_power_domain(context.cluster.get_replicas(context.focus_node_id))
     latency_us = context.generator.choice([10_000, 30_000])
     for server in servers:
         server.send_disk_command(f"latency {latency_us}")

@@ -217,9 +217,9 @@ def flood_node(context: FaultContext) -> Steps:
 
 
 SCHEDULES = [
-    Fault(hold_votes_across_recovery, ("disk",), must_be_first=True),
+    Fault(hold_votes_across_recovery, ("disk", "own_disks"), must_be_first=True),
     Fault(freeze_leading_manager_host, ("managers", "network"), must_be_first=True),
-    Fault(revert_manager_majority, ("managers", "disk"), must_be_first=True),
+    Fault(revert_manager_majority, ("managers", "disk", "own_disks"), must_be_first=True),
     Fault(stall_proxies_repeatedly),
     Fault(block_proxy_port, ("network",)),
     Fault(flood_node, must_be_first=True),

@@ -19,6 +19,13 @@ def wait_for_successor(cluster: Cluster, primary: Server) -> None:
     wait_until(is_available, f"a failover from {primary.name}")
 
 
+def wait_for_failback(cluster: Cluster, node_id: int) -> None:
+    """Primaries move back to the first replica only while the managers can lose a member."""
+    if sum(1 for server in cluster.managers if server.port) > 1:
+        preferred = cluster.get_replicas(node_id)[0]
+        wait_until(lambda: preferred in cluster.wait_until_healthy(), "the pending failback")
+
+
 def is_node_available(cluster: Cluster, node_id: int) -> bool:
     return bool(cluster.get_node_status(node_id).get("available"))
 

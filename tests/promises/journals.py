@@ -1,0 +1,28 @@
+"""What the data directories and the logs show of the host journals."""
+
+import contextlib
+from collections import Counter
+from pathlib import Path
+
+from promises.server import Server
+
+RECOVERY_MESSAGE = "records are recovered from the host journal"
+
+
+def get_journal_link(server: Server) -> Path:
+    return server.data_directory / "host.journal"
+
+
+def count_journal_links(replicas: list[Server]) -> Counter[int]:
+    """Returns how many of `replicas` link to each journal, by its inode."""
+    counts: Counter[int] = Counter()
+    for server in replicas:
+        with contextlib.suppress(FileNotFoundError):
+            counts[get_journal_link(server).stat().st_ino] += 1
+    return counts
+
+
+def count_journal_recoveries(replicas: list[Server]) -> int:
+    """Returns how often a replica has found records in a journal that its log lacked."""
+    logs = (server.log_file.read_text(errors="replace") for server in replicas)
+    return sum(log.count(RECOVERY_MESSAGE) for log in logs)
