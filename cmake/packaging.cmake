@@ -10,7 +10,9 @@ install(TARGETS minitx_program minitx_bench_program)
 install(TARGETS minitx EXPORT minitx INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/minitx TYPE INCLUDE)
 install(DIRECTORY python/minitx DESTINATION ${MINITX_INSTALL_PYTHONDIR} PATTERN __pycache__ EXCLUDE)
-install(DIRECTORY docs/ TYPE DOC)
+# The layout of the repository keeps the links between these files valid.
+install(DIRECTORY docs TYPE DOC)
+install(FILES README.md CHANGELOG.md TYPE DOC)
 
 install(EXPORT minitx FILE minitx-config.cmake NAMESPACE minitx::
   DESTINATION ${cmake_package_directory})

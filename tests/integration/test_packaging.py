@@ -149,3 +149,9 @@ def test_package_has_executable_maintainer_scripts(package_root):
         assert path.stat().st_mode & 0o777 == 0o755
         run_program("sh", "-n", path)
     assert "daemon-reload" in (package_root / "DEBIAN/postrm").read_text()
+
+
+def test_package_has_the_changelog_where_the_manual_links_to_it(package_root):
+    manual_directory = package_root / "usr/share/doc/minitx/docs"
+    assert "(../CHANGELOG.md#upgrade-steps)" in (manual_directory / "operations.md").read_text()
+    assert "### Upgrade steps" in (manual_directory / "../CHANGELOG.md").read_text()
