@@ -98,6 +98,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [earlier-figures](earlier-figures.md) | The manual's figures and run logs of 0.1.0 to 0.2.1. |
 | | [baseline](baseline.md) | The figures of the tag `baseline`. |
 | | [many-machines](many-machines.md) | What runs on 200 machines exposed. |
+| | [dense-cluster](dense-cluster.md) | The main job on many machines. |
 | | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.4.0 cost together. |
 | Bugs | [bugs](bugs/README.md) | One file for each bug since 0.3.0. |
 | | [leads](leads.md) | Suspected bugs, and whether they were reproduced. |

@@ -154,7 +154,7 @@ One file per bug: who found it, how it showed, its cause, the fix, its cost and 
 | [KB23](KB23.md) | a dead client's locks stayed while any node was down |
 | [KB25](KB25.md) | latent damage on one follower turned the crash of the primary into an outage |
 | [KB27, PR3, PR4](KB27-PR3-PR4.md) | one legal request, or its undo, took quadratic time and deposed primaries |
-| [KB29](KB29.md) | a hot compare loses goodput under overload (open) |
+| [KB29](KB29.md) | a hot compare loses goodput under overload (partly fixed) |
 | [KB3, KB28](KB3-KB28.md) | a crash that stays unexplained, and failed operations under saturation |
 | [KB30](KB30.md) | a client with a lost backup marker was refused, and some outcomes stay unknown |
 | [KB31](KB31.md) | a replaced only manager led again after a restart |
