@@ -54,6 +54,27 @@ The same method, with 64 MiB nodes. A rate is the mean of the first three second
 | `tar x`, seconds | 4.74 (4.68 to 4.92) | 5.70 (5.41 to 6.35) |
 | `ls -lR`, seconds | 2.44 (2.29 to 2.44) | 2.31 (2.27 to 2.43) |
 
+## Costs of 0.4.0 that were not measured
+
+This is the list at that release. [mount-coherence.md](mount-coherence.md) and [CL2](bugs/CL2.md) have two more measured costs.
+
+- A node whose replicas have all restarted waits without a timeout for every absent node and manager that could expose old disks. One dead host after a power failure therefore stops every node until `replace` or `force-recovery`. 0.3.0 waited for 2 s.
+- An update of a file waits up to `--client-timeout` (10 s) for a dead mount that had it open.
+- A process that waits for the writeback of a mapping cannot be killed meanwhile.
+- After a forced recovery, an update in flight can have an unknown outcome, and a witness that returns later no longer stops the node. If a loss was known, early multi-node updates can stay incomplete; their sessions get a data-loss error in place of a rollback notice.
+- A hand-over starts one round trip and one sync of the managers later. During a copy, a primary keeps a stalled disk for 5.5 s.
+- A follower without space for a second checkpoint erases its old data, and counts as a lost disk until its copy ends. Updates wait for the checkpoint of a lagging follower that their quorum needs.
+- With a `primary_timeout` above 2 s, processes leave another host's hung proxy only after half of it.
+- A node refuses large results while it keeps 128 MiB of them, which after the death of clients lasts until `client_expiry`.
+- Early requests have durable latency on a slow disk, and beside an update of over 4 MiB. Commands with `--ack early` end as late as durable ones.
+- While a node retains over 16 MiB, its silent primary is detected up to 560 ms later. Open votes above 5 MiB delay that by 20 ms per MiB, up to 3 s.
+- In a contended multi-node loop, a failed compare takes one more round trip if its node has allocate items.
+- Updates pause once for the disk when 5 MiB are unpersisted. The retry of a multi-node minitransaction of 64 KiB or more takes one more round trip, or two on a slow link.
+- `max_buffer_bytes` no longer includes a primary's 16 MiB and one batch per follower.
+- A graceful stop waits for a lagging follower, and up to 750 ms for one that has just crashed. A manager's election needs one more sync.
+- A forced recovery revokes all updates in flight, and uses 4,097 of the node's ballots.
+- `fork` waits for a client's running name lookups, and loading the library turns off OpenSSL's cleanup at exit.
+
 ## 0.5.0
 
 Proofs for omitted points, replica watermarks and the inodes' update counts are on or near the commit path. 900511b and 4ee2d76 alternated seven times on a 32-core VM that ran nothing else,
