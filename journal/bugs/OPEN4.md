@@ -8,6 +8,6 @@
 
 **Fix.** None was tried. Each lookup of such a name would have to wait.
 
-**Test.** `test_an_abandoned_rename_undoes_no_later_truncation_by_path`, an expected failure.
+**Test.** `test_an_abandoned_rename_undoes_no_later_update_by_path`.
 
 **Outcome.** On its own mount, every call on the file or the name waits for the outcome. After another client's update of one of its inodes, an attempt in flight fails a compare. See [mount-late-updates.md](../mount-late-updates.md).

@@ -1,4 +1,4 @@
-# SCOPE1: after a reused ballot, a forced recovery aborts durable updates that the current disks hold (open)
+# SCOPE1: after a reused ballot, a forced recovery aborts durable updates that the current disks hold
 
 **Found by** an independent model-run test of the fixes for reverts.
 
@@ -15,4 +15,4 @@ The lead was not reproduced before the change.
 
 **Cost.** 8 bytes per LSN in a replica's answer to a poll, and one map entry per witnessed term in the leader.
 
-**Tests.** `ReusedBallotAbortsNoUpdateOnTheCurrentDisks` is expected to fail, as SCOPE3. `ProofOfAnAbandonedTermHidesNoRevertedMemory` covers the lead.
+**Tests.** `ReusedBallotAbortsNoUpdateOnTheCurrentDisks` was expected to fail, as [SCOPE3](SCOPE3.md), and passes since forced recovery is deleted. `ProofOfAnAbandonedTermHidesNoRevertedMemory` covers the lead.
