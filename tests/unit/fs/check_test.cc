@@ -5,6 +5,7 @@
 #include "fs/directory_format.h"
 #include "fs/inodes.h"
 #include "fs/mount_interface.h"
+#include "fs/volume.h"
 
 namespace minitx::fs {
 namespace {
@@ -45,6 +46,12 @@ class CheckTest : public FileSystemFixture {
   Address get_record_address(InodeId directory, std::string_view name) {
     return read_value<Slot>(get_slot_address(directory, name))
         .get_record_address(directory.get_node_id());
+  }
+
+  // Moves the slot at `address` by `distance` bytes.
+  void move_slot(Address address, int64_t distance) {
+    write_field({address + distance}, read_value(address));
+    write_field({address}, 0);
   }
 
   void expect_problems(const std::set<ProblemKind>& expected) {
@@ -180,6 +187,98 @@ TEST_F(CheckTest, PointerOutsideTheCluster) {
 TEST_F(CheckTest, NameThatDoesNotMatchItsSlot) {
   write_bytes(get_record_address(inner_, "file"), encode_record({file_, "other"}));
   expect_problems({kInvalidEntry});
+}
+
+TEST_F(CheckTest, WrongHashBits) {
+  const Address address = get_slot_address(inner_, "file");
+  auto slot = read_value<Slot>(address);
+  slot.hash_bits ^= 1;
+  write_bytes(address, view_bytes(slot));
+  expect_problems({kInvalidEntry});
+}
+
+TEST_F(CheckTest, WrongPassCount) {
+  const Address address = get_slot_address(inner_, "file");
+  write_field({address}, read_value(address) + kPassIncrement);
+  expect_problems({kInvalidEntry});
+}
+
+TEST_F(CheckTest, EntryBesideItsHomeSlot) {
+  move_slot(get_slot_address(inner_, "file"), sizeof(Slot));
+  expect_problems({kInvalidEntry});
+}
+
+TEST_F(CheckTest, EntryInTheWrongBlock) {
+  run_task(fs_->reserve_entries(inner_, 2 * FileSystemOptions().split_entry_count));
+  const auto blocks =
+      read_value<std::array<Address, 2>>(MINITX_INODE_FIELD(inner_, pointers).get_address());
+  const uint64_t hash = hash_name(inner_, "file");
+  move_slot(blocks[hash % 2] + get_home_slot(hash) * sizeof(Slot),
+            static_cast<int64_t>(blocks[1 - hash % 2] - blocks[hash % 2]));
+  expect_problems({kInvalidEntry});
+}
+
+TEST_F(CheckTest, DuplicateName) {
+  const Address address = get_slot_address(inner_, "file");
+  auto slot = read_value<Slot>(address);
+  slot.displacement = 1;
+  write_bytes(address + sizeof(Slot), view_bytes(slot));
+  write_field({address}, read_value(address) + kPassIncrement);
+  expect_problems({kInvalidEntry, kSharedSpace, kEntryCountMismatch, kLinkCountMismatch});
+}
+
+TEST_F(CheckTest, EntryInAMissingOverflowBlock) {
+  write_bytes(get_slot_address(inner_, "file"),
+              view_bytes(make_overflow_slot({kFirstOverflowBlockIndex, 1, 1})));
+  expect_problems({kInvalidEntry, kOrphan, kLeakedSpace});
+}
+
+TEST_F(CheckTest, DirectoryWithoutABlock) {
+  run_task(fs_->unlink(inner_, "file"));
+  write_field(MINITX_INODE_FIELD(inner_, pointers), 0);
+  expect_problems({kInvalidPointer, kBlockCountMismatch, kLeakedSpace});
+}
+
+TEST_F(CheckTest, DirectoryWithTwoNames) {
+  run_task(fs_->link(file_, root_, "link"));
+  const Address file_record = get_record_address(inner_, "file");
+  write_bytes(file_record, view_bytes(inner_));
+  // One of the two values matches the entry that the check finds last.
+  for (const InodeId parent : {outer_, inner_}) {
+    write_field(MINITX_INODE_FIELD(inner_, parent), get_inode_address(parent));
+    EXPECT_EQ(run_check().problem_counts[kParentMismatch], 1);
+  }
+}
+
+TEST_F(CheckTest, RootWithAnotherGeneration) {
+  write_field(MINITX_INODE_FIELD(root_, generation), root_.generation ^ 16);
+  EXPECT_EQ(run_check().problem_counts[kDanglingEntry], 1);
+}
+
+TEST_F(CheckTest, DamagedHold) {
+  run_task(fs_->open_inode(file_));
+  const Address hold =
+      fs_->get_volume().state.inode_uses.at(file_.generation).holds.front().stored.address;
+  // These precede and follow the addresses of all inodes.
+  for (const Address inode_address : {Address{0}, make_address(9, 0)}) {
+    write_field({hold, offsetof(Reference, inode)}, inode_address);
+    expect_problems({kInvalidReference, kReferenceCountMismatch});
+  }
+  write_field({hold, offsetof(Reference, inode)}, get_inode_address(file_));
+  write_bytes(hold + offsetof(Reference, kind), view_bytes(static_cast<StateKind>(99)));
+  expect_problems({kInvalidReference, kReferenceCountMismatch});
+}
+
+TEST_F(CheckTest, TellsIfABitmapHasChangedDuringTheCheck) {
+  write_field(MINITX_INODE_FIELD(file_, link_count), 2);
+  // The scan has passed the first group when it reports the last slice.
+  const Address block = get_group_address(0, 0) + Geometry()[Table::kBlocks].table_offset;
+  const BitmapBits bits = Geometry()[Table::kBlocks].get_bits(block);
+  const auto on_progress = [&](uint64_t checked_bytes, uint64_t total_bytes) {
+    if (checked_bytes + 2 * kGroupBytes < total_bytes) return;
+    write_field({bits.word_address}, read_value(bits.word_address) ^ bits.mask);
+  };
+  EXPECT_TRUE(run_task(check_file_system(*fs_, on_progress)).was_modified);
 }
 
 TEST_F(CheckTest, Orphan) {

@@ -5,6 +5,7 @@
 #include "fs/transaction.h"
 #include "minitx/fs/parallel.h"
 #include "process_fixture.h"
+#include "unit/known_bugs.h"
 
 namespace minitx::fs {
 namespace {
@@ -186,6 +187,17 @@ TEST_F(FullClusterTest, AFullNodeIsLeftWhileTheNodeOfTheHintsIsStopped) {
   cluster_.stopped_node_ids = {0};
   EXPECT_EQ(get_errno(claim_inode(process, 200)), 0);
   cluster_.stopped_node_ids.clear();
+}
+
+TEST_F(FullClusterTest, AFullNodeIsLeftWhileItsSubstituteIsStopped) {
+  Process& process = start_process();
+  const NodeId substitute_id = run_task(create_on_node(process, 5)).inode.get_node_id();
+  cluster_.stopped_node_ids = {substitute_id};
+  Volume& volume = process->get_volume();
+  const BitmapBits bits =
+      run_task(volume.free_space.take(Table::kInodes, 5, 1, volume.channel.make_deadline()));
+  cluster_.stopped_node_ids.clear();
+  EXPECT_KNOWN_BUG("SPILL1", EXPECT_NE(get_node_id(bits.word_address), substitute_id));
 }
 
 TEST_F(ProcessFixture, WrongHintsCauseNoError) {

@@ -1,4 +1,7 @@
 // Lookups and updates by a client that has cached nothing, or whose cache is wrong.
+#include <map>
+
+#include "fs/directory_format.h"
 #include "fs/volume.h"
 #include "process_fixture.h"
 
@@ -97,6 +100,59 @@ TEST_F(LookupTest, FindsEveryNameAfterAnotherClientHasSplitTheBlocks) {
   }
 }
 
+TEST_F(LookupTest, FindsEveryNameIfTheLaterIndexBlocksAreOnAnotherNode) {
+  const std::vector<InodeId> files = create_files(60);
+  const TableLayout layout = Geometry()[Table::kBlocks];
+  for (const Address group : fs_->get_volume().groups.list_groups()) {
+    if (get_node_id(group) != directory_.get_node_id()) continue;
+    cluster_.execute_now(Minitransaction().write(get_node_id(group),
+                                                 get_offset(group) + layout.bitmap_offset,
+                                                 Bytes(layout.unit_count / 8, '\xff')));
+  }
+  // At 256 blocks, a pointer block is on another node too.
+  for (const uint64_t block_count : {16, 256}) {
+    run_task(fs_->reserve_entries(directory_, block_count * FileSystemOptions().split_entry_count));
+    for (size_t index = 0; index < files.size(); ++index) {
+      fs_->get_volume().cache.clear();
+      EXPECT_EQ(run_task(fs_->lookup(directory_, make_name(index))).inode, files[index]);
+    }
+  }
+}
+
+TEST_F(LookupTest, DistinguishesNamesWithTheSameHashBitsAndHomeSlot) {
+  std::map<std::pair<uint64_t, size_t>, std::string> names_by_slot;
+  std::vector<std::string> names;
+  for (size_t index = 0; names.empty(); ++index) {
+    const uint64_t hash = hash_name(directory_, make_name(index));
+    const auto [entry, is_new] = names_by_slot.insert(
+        {{get_low_bits(hash, kMaxDirectoryDepth), get_home_slot(hash)}, make_name(index)});
+    if (!is_new) names = {entry->second, make_name(index)};
+  }
+  const InodeId first = create_file(directory_, names[0]);
+  EXPECT_EQ(get_errno(start_process()->lookup(directory_, names[1])), ENOENT);
+  const InodeId second = create_file(directory_, names[1]);
+  EXPECT_EQ(run_task(start_process()->lookup(directory_, names[1])).inode, second);
+  run_task(start_process()->unlink(directory_, names[1]));
+  EXPECT_EQ(run_task(start_process()->lookup(directory_, names[0])).inode, first);
+}
+
+TEST_F(LookupTest, GivesEstaleInADirectoryWhoseInodeIsReused) {
+  const auto other = open_file_system();
+  EXPECT_EQ(get_errno(other->lookup(directory_, "frame")), ENOENT);
+  run_task(fs_->remove_directory(root_, "shot"));
+  const InodeId successor = run_task(fs_->make_directory(root_, "shot", {.node_id = 1})).inode;
+  ASSERT_EQ(successor.number, directory_.number);
+  create_file(successor, "frame");
+  EXPECT_EQ(get_errno(other->lookup(directory_, "frame")), ESTALE);
+  EXPECT_EQ(get_errno(start_process()->unlink(directory_, "frame")), ESTALE);
+}
+
+TEST_F(LookupTest, DoesNotReturnAnotherInodeForADanglingEntry) {
+  const InodeId file = create_file(directory_, "frame");
+  write_inode_word(file, offsetof(Inode, generation), file.generation ^ 16);
+  EXPECT_EQ(get_errno(start_process()->lookup(directory_, "frame")), ESTALE);
+}
+
 TEST_F(LookupTest, ResolvesAPathWithoutLocksAndThenWithoutTheRootsNode) {
   const InodeId layer = create_remote_inode(/*is_directory=*/true, "layer");
   Process& process = start_process();
@@ -149,6 +205,16 @@ TEST_F(LookupTest, ReadsOnlyTheNodeOfARemoteFileUntilItLosesAName) {
   const InodeId replacement = create_file(directory_, "replacement");
   run_task(fs_->rename(directory_, "replacement", directory_, "second"));
   EXPECT_EQ(run_task(other->lookup(directory_, "second")).inode, replacement);
+}
+
+TEST_F(LookupTest, SeesTheRenameOfARemoteFileWhoseUpdateCountHasWrappedAround) {
+  const InodeId file = create_remote_inode(/*is_directory=*/false, "first");
+  const auto other = open_file_system();
+  ASSERT_EQ(run_task(other->lookup(directory_, "first")).update_count, 0);
+  run_task(fs_->rename(directory_, "first", directory_, "second"));
+  // This word has the block count and the update count.
+  write_inode_word(file, offsetof(Inode, block_count), 0);
+  EXPECT_EQ(get_errno(other->lookup(directory_, "first")), ENOENT);
 }
 
 TEST_F(LookupTest, DoesNotFindANameThatARollbackUndoesDuringTheLookup) {

@@ -286,6 +286,12 @@ TEST_F(PoolCheckTest, DamagedSummary) {
   EXPECT_EQ(check([](auto& value) { ++value.used_counts[0]; }), std::set({kInvalidPool}));
 }
 
+TEST_F(PoolCheckTest, DamagedGeometry) {
+  const Address address = MINITX_INODE_FIELD(pool_.id.inode, device).get_address();
+  EXPECT_EQ(list_problems_after<uint64_t>(address, [](uint64_t& geometry) { geometry = 0; }),
+            std::set({kInvalidPool}));
+}
+
 TEST_F(PoolCheckTest, DamagedRoot) {
   const auto check = [&](const std::function<void(ExtentRoot&)>& change) {
     return list_problems_after(get_root_address(small_), change);
@@ -294,6 +300,8 @@ TEST_F(PoolCheckTest, DamagedRoot) {
   EXPECT_EQ(check([](auto& root) { root.entries[0].pool_offset -= kBlock; }),
             std::set({kLeakedSpace, kSharedSpace}));
   EXPECT_EQ(check([](auto& root) { root.pool.inode.generation ^= 16; }),
+            std::set({kLeakedSpace, kInvalidExtent}));
+  EXPECT_EQ(check([](auto& root) { ++root.pool.inode.number; }),
             std::set({kLeakedSpace, kInvalidExtent}));
   EXPECT_EQ(check([](auto& root) { root.entries[0].address ^= kBlockBytes; }),
             std::set({kLeakedSpace, kInvalidExtent}));

@@ -184,6 +184,13 @@ TEST_F(XattrTest, TheCheckReportsDamage) {
   write_bytes(get_xattr_address(Geometry(), 0, xattr_index) + sizeof(XattrHeader), "\x7f");
   EXPECT_THAT(run_check().problem_counts, ElementsAre(std::pair(ProblemKind::kInvalidXattr, 1)));
   EXPECT_EQ(get_errno(fs_->get_xattr(file_, "user.a")), EIO);
+  const auto expected = ElementsAre(std::pair(ProblemKind::kLeakedSpace, 1),
+                                    std::pair(ProblemKind::kInvalidXattr, 1));
+  write_bytes(get_xattr_address(Geometry(), 0, xattr_index),
+              view_bytes(XattrHeader{.length = UINT32_MAX}));
+  EXPECT_THAT(run_check().problem_counts, expected);
+  write_bytes(field, view_bytes(UINT32_MAX));
+  EXPECT_THAT(run_check().problem_counts, expected);
   write_bytes(field, view_bytes(uint32_t{0}));
   EXPECT_THAT(run_check().problem_counts, ElementsAre(std::pair(ProblemKind::kLeakedSpace, 1)));
 }
