@@ -1,17 +1,19 @@
 """Failures while, of a node's followers, only the host journals hold durable updates."""
 
 import contextlib
+import select
 import signal
 import time
 
-from promises import layout
 from promises.environment import wait_until
 from promises.faults.context import (
-    Fault, FaultContext, Steps, cut_power, get_names, kill_servers, start_servers,
+    Fault, FaultContext, Steps, cut_power, get_names, kill_servers, start_servers, stop_servers,
 )
 from promises.faults.damage import copy_disk, erase_disk, stop_for_damage
 from promises.faults.disk_loss import destroy_disks, return_disks
+from promises.faults.old_disks import WITNESS_CLIENT
 from promises.faults.partitions import get_links
+from promises.faults.schedules import run_script
 from promises.faults.waits import wait_for_failback, wait_for_successor, wait_until_refused
 from promises.journals import get_journal_link
 from promises.server import Server
@@ -20,6 +22,8 @@ from promises.server import Server
 LINK_TIMEOUT_SECONDS = 5.0
 # A proxy forwards the batches that it holds with the next heartbeat.
 LOG_CATCH_UP_SECONDS = 0.7
+# One line of input and of output per update must fit into a pipe.
+MAX_UPDATE_COUNT = 30_000
 
 
 def wait_for_journals(context: FaultContext) -> tuple[Server, list[Server]]:
@@ -27,9 +31,19 @@ def wait_for_journals(context: FaultContext) -> tuple[Server, list[Server]]:
     cluster = context.cluster
     wait_for_failback(cluster, context.focus_node_id)
     replicas = context.generator.sample(cluster.get_replicas(context.focus_node_id), 3)
+
+    def has_journals() -> bool:
+        return sum(get_journal_link(server).exists() for server in replicas) >= 2
+
+    if not has_journals():
+        # A replica avoids a proxy that has hung for many seconds, unless it restarts.
+        for server in replicas:
+            stop_servers([server])
+            server.start_process()
+            cluster.wait_until_healthy()
+        wait_for_failback(cluster, context.focus_node_id)
     with contextlib.suppress(TimeoutError):
-        wait_until(lambda: sum(get_journal_link(server).exists() for server in replicas) >= 2,
-                   "the followers' journals", LINK_TIMEOUT_SECONDS)
+        wait_until(has_journals, "the followers' journals", LINK_TIMEOUT_SECONDS)
         context.coverage["faults_with_journals"] += 1
     primaries = cluster.wait_until_healthy()
     primary, *followers = sorted(replicas, key=lambda server: server not in primaries)
@@ -88,13 +102,19 @@ def fail_over_behind_paused_proxies(context: FaultContext) -> Steps:
     primary, followers = wait_for_journals(context)
     proxies = get_proxies(context, followers)
     context.record_failure()
-    with contextlib.ExitStack() as freezes:
-        for proxy in proxies:
-            freezes.enter_context(proxy.freeze_process())
-        time.sleep(context.generator.uniform(0.005, 0.03))
-        for server in cluster.get_host_servers(primary.host):
-            freezes.enter_context(server.freeze_process())
-        wait_for_successor(cluster, primary)
+    with contextlib.ExitStack() as primary_freezes:
+        with contextlib.ExitStack() as proxy_freezes:
+            for proxy in proxies:
+                proxy_freezes.enter_context(proxy.freeze_process())
+            time.sleep(context.generator.uniform(0.005, 0.03))
+            # They still await the old primary's replies when it resumes.
+            for client in context.pool.clients:
+                assert client.clock
+                primary_freezes.enter_context(client.clock.freeze_process(client.process))
+            for server in cluster.get_host_servers(primary.host):
+                primary_freezes.enter_context(server.freeze_process())
+            wait_for_successor(cluster, primary)
+        time.sleep(0.1)
     yield f"{primary.name} {get_names(proxies)}"
 
 
@@ -108,17 +128,20 @@ def destroy_journal(context: FaultContext) -> Steps:
     servers = cluster.get_servers() + cluster.proxies
     # The workload would make the clients and the other nodes witnesses of the journal's records.
     context.pool.drain_clients()
-    time.sleep(LOG_CATCH_UP_SECONDS)
-    context.record_failure()
-    with cluster.get_network().drop_packets(get_links(lagging.host, cluster.hosts)):
-        holder.send_signal(signal.SIGSTOP)
-        item = f"add {context.focus_node_id} {layout.UNUSED_OFFSET} 1"
-        is_committed = cluster.execute_command("exec", "--timeout", "2s", item).returncode == 0
-        cut_power(context, servers)
+    with run_script(context, WITNESS_CLIENT, context.focus_node_id) as client:
+        assert client.stdin and client.stdout
+        client.stdin.write(b"\n" * MAX_UPDATE_COUNT)
+        time.sleep(LOG_CATCH_UP_SECONDS)
+        context.record_failure()
+        with cluster.get_network().drop_packets(get_links(lagging.host, cluster.hosts)):
+            pause_followers(context, [holder])
+            client.stdout.read(MAX_UPDATE_COUNT)
+            is_committed = bool(select.select([client.stdout], [], [], 1)[0])
+            cut_power(context, servers)
     link = get_journal_link(holder)
     stop_for_damage(context, holder)
     if not (is_committed and link.exists()):
-        yield f"{holder.name} has no journal"
+        yield f"{holder.name} is_committed={is_committed} has_link={link.exists()}"
         start_servers(context, servers)
         return
     destroy_disks(context, [primary])
