@@ -29,24 +29,29 @@ ForkDetector load_fork_detector(const SourceSummary& source) {
   return detector;
 }
 
-// Omits the last terms if they have no data record, because a later primary need not know those.
-std::span<const PrimaryTerm> get_identifying_terms(const SurvivingLog& log) {
-  std::span<const PrimaryTerm> terms = log.source->copy.terms;
+// The last terms count as unserved if they have no data record.
+TermHistory get_term_history(const SourceSummary& source) {
+  std::span<const PrimaryTerm> terms = source.copy.terms;
   const auto is_data_of_last_term = [&](Lsn lsn) {
     return get_lsn_index(lsn) != 0 && get_lsn_ballot(lsn) >= terms.back().ballot;
   };
   while (!terms.empty() && !terms.back().is_forced &&
-         std::ranges::none_of(log.source->copy.ballot_ends, is_data_of_last_term)) {
+         std::ranges::none_of(source.copy.ballot_ends, is_data_of_last_term)) {
     terms = terms.first(terms.size() - 1);
   }
-  return terms;
+  const std::span<const PrimaryTerm> rest = std::span(source.copy.terms).subspan(terms.size());
+  return {{terms.begin(), terms.end()}, {rest.begin(), rest.end()}};
+}
+
+bool have_diverged_terms(const SourceSummary& left, const SourceSummary& right) {
+  return find_diverged_ballot(left.copy.terms, right.copy.terms) != 0 ||
+         have_diverged(get_term_history(left), get_term_history(right));
 }
 
 bool have_diverged_logs(const SurvivingLog& left, const SurvivingLog& right) {
   const ForkDetector left_detector = load_fork_detector(*left.source);
   const ForkDetector right_detector = load_fork_detector(*right.source);
-  return find_diverged_ballot(left.source->copy.terms, right.source->copy.terms) != 0 ||
-         have_diverged(get_identifying_terms(left), get_identifying_terms(right)) ||
+  return have_diverged_terms(*left.source, *right.source) ||
          std::ranges::any_of(left.ballot_ends, [&](Lsn lsn) {
            return left_detector.get_digests().contradicts(
                right_detector.get_digests().find_position(right.find_record_up_to(lsn)));
@@ -113,8 +118,15 @@ class SourceChooser {
   }
 
  private:
+  bool is_from_other_history(const FailureEntry& entry, const SourceSummary& source) const {
+    return std::ranges::any_of(node_.sources, [&](const SourceSummary* other) {
+      return std::ranges::count(other->copy.terms, entry.term_id, &PrimaryTerm::id) != 0 &&
+             have_diverged_terms(*other, source);
+    });
+  }
+
   // A failure entry does not count if it has lost a persisted record, since it then came from an
-  // old disk.
+  // old disk, or if its primary continued another history.
   SurvivingLog remove_lost_records(const SourceSummary& source) const {
     SurvivingLog log{&source, source.copy.ballot_ends};
     const auto last_data = std::find_if(log.ballot_ends.rbegin(), log.ballot_ends.rend(),
@@ -124,7 +136,10 @@ class SourceChooser {
     const Ballot ballot = get_lsn_ballot(end_lsn);
     Lsn surviving_lsn = end_lsn;
     for (const FailureEntry& entry : failure_log_.get_entries_after(0)) {
-      if (entry.node_id != node_id_ || entry.ballot <= ballot) continue;
+      if (entry.node_id != node_id_ || entry.ballot <= ballot ||
+          is_from_other_history(entry, source)) {
+        continue;
+      }
       const Lsn lsn = std::max(entry.end_lsn, make_lsn(ballot, 0));
       if (failure_log_.requires_undo(node_id_, lsn + 1) && !node_.is_persisted(lsn + 1)) {
         surviving_lsn = std::min(surviving_lsn, lsn);

@@ -44,8 +44,9 @@ struct Report {
   Lsn end_lsn = 0;
   // PrimaryTerm::id of the last record.
   uint64_t term_id = 0;
-  // Of the log's terms that have served: the last, the forced ones, and those with a reused ballot.
-  std::vector<PrimaryTerm> terms;
+  // Of the terms that have served, it has the last, the forced ones, and those with a reused or
+  // after a skipped ballot.
+  TermHistory terms;
   // The replica's primary needs a successor. Its followers repeat that, because it may not reach
   // the manager.
   bool requests_hand_over = false;

@@ -219,11 +219,13 @@ std::vector<PrimaryTerm> ReplicaCore::list_identifying_terms() {
   std::vector<PrimaryTerm> terms;
   if (!copy_.is_loaded() || !copy_.is_consistent()) return terms;
   const Ballot end_ballot = get_lsn_ballot(find_end_lsn(copy_.get_log()));
+  // Another term has served in the ballot of `term`, or in one that its primary did not know.
   const auto has_missed_entry = [this](const PrimaryTerm& term) {
     for (Ballot ballot = term.known_ballot + 1; ballot < term.ballot; ++ballot) {
       if (failure_log_.find_entry(node_id_, ballot) != nullptr) return true;
     }
-    return false;
+    const FailureEntry* entry = failure_log_.find_entry(node_id_, term.ballot);
+    return entry != nullptr && entry->term_id != term.id;
   };
   for (auto term = copy_.get_terms().rbegin(); term != copy_.get_terms().rend(); ++term) {
     // Every earlier term is part of the history of one that has served.
@@ -288,7 +290,12 @@ Report ReplicaCore::create_report() {
       report.watermark_lsn = std::min(status.synced_lsn, copy_.get_persisted_lsn());
     }
     if (!copy_.get_terms().empty()) report.term_id = copy_.get_terms().back().id;
-    report.terms = list_identifying_terms();
+    report.terms.served_terms = list_identifying_terms();
+    const std::vector<PrimaryTerm>& served = report.terms.served_terms;
+    const auto first_unserved = std::ranges::upper_bound(
+        copy_.get_terms(), served.empty() ? 0 : served.back().ballot, {}, &PrimaryTerm::ballot);
+    if (copy_.is_consistent())
+      report.terms.unserved_terms.assign(first_unserved, copy_.get_terms().end());
   }
   report.awaits_failure_entry =
       primary_ && !participant_ && !primary_->is_handing_over() && primary_->is_established();

@@ -50,4 +50,27 @@ inline bool have_diverged(std::span<const PrimaryTerm> left_terms,
          has_missed_term(left_terms, right_terms) || has_missed_term(right_terms, left_terms);
 }
 
+// The terms of a log, in ballot order.
+struct TermHistory {
+  // May omit terms before the last that are not needed to identify the history.
+  std::vector<PrimaryTerm> served_terms;
+  // All later terms. The log has only the records that start them.
+  std::vector<PrimaryTerm> unserved_terms;
+  MINITX_FIELDS(served_terms, unserved_terms)
+};
+
+// A later primary need not know an unserved term. But even a primary that never served has every
+// earlier term of its history that has, so a higher ballot without that term is of another history.
+inline bool have_diverged(const TermHistory& left, const TermHistory& right) {
+  const auto has_skipped_term = [](const TermHistory& history, const TermHistory& other) {
+    if (history.unserved_terms.empty() || other.served_terms.empty()) return false;
+    const PrimaryTerm& term = other.served_terms.back();
+    return history.unserved_terms.back().ballot > term.ballot &&
+           (history.served_terms.empty() || history.served_terms.back().ballot < term.ballot) &&
+           std::ranges::count(history.unserved_terms, term) == 0;
+  };
+  return have_diverged(left.served_terms, right.served_terms) || has_skipped_term(left, right) ||
+         has_skipped_term(right, left);
+}
+
 }  // namespace minitx

@@ -115,7 +115,7 @@ Edit set_status_flag(size_t index, bool ReplicaStatus::*flag, bool value = true)
 Edit set_term_ids(const std::vector<uint64_t>& ids) {
   return [=](Scenario& scenario) {
     for (size_t index = 0; index < ids.size(); ++index) {
-      scenario.reports[index].terms = {{kEntryBallot, ids[index]}};
+      scenario.reports[index].terms.served_terms = {{kEntryBallot, ids[index]}};
     }
   };
 }

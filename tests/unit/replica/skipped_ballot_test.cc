@@ -12,6 +12,12 @@ class SkippedBallotTest : public RecoveryCluster, public testing::WithParamInter
       restart_on_snapshot(machines_[index], snapshots[index]);
     }
   }
+
+  // Replica 0 is the primary.
+  void wait_until_synced(size_t replica_index) {
+    const Lsn lsn = get_replica(0).get_status().last_lsn;
+    wait_until([&] { return get_replica(replica_index).get_status().synced_lsn >= lsn; });
+  }
 };
 
 TEST_P(SkippedBallotTest, AbandonedDiskWithHigherBallotTruncatesNoDurableUpdate) {
@@ -26,12 +32,14 @@ TEST_P(SkippedBallotTest, AbandonedDiskWithHigherBallotTruncatesNoDurableUpdate)
     wait_until_healthy();
     ASSERT_TRUE(execute(Minitransaction().add(0, 0, 100)).committed);
   }
+  wait_until_synced(2);
   const SimulatedDisk::Snapshot abandoned_disk = crash_cluster().back();
 
   restart_cluster(common_disks);
   wait_until_healthy();
   ASSERT_EQ(get_node_status().ballot, 2);
   increment_counter();
+  wait_until_synced(0);
   Snapshots mixed_disks = crash_cluster();
   mixed_disks.back() = abandoned_disk;
   start_on_snapshots(mixed_disks);
@@ -42,6 +50,61 @@ TEST_P(SkippedBallotTest, AbandonedDiskWithHigherBallotTruncatesNoDurableUpdate)
 }
 
 INSTANTIATE_TEST_SUITE_P(TermCounts, SkippedBallotTest, testing::Values(1, 2));
+
+// The abandoned disk has only the records that start its ballots, the last of which is 3. The
+// parameter is the first of them. The current history has a durable update in ballot 2.
+class AbandonedStartRecordTest : public SkippedBallotTest {
+ protected:
+  void start_with_abandoned_disk(bool is_second_replica_lagging) {
+    start_cluster(3);
+    increment_counter();
+    world_.run_for(1s);
+    const Snapshots common_disks = crash_cluster();
+
+    // Replica 2 then gets no record that does not start a ballot.
+    world_.get_network().set_message_editor([](const MessageEvent& event) -> std::vector<Bytes> {
+      if (get_message_type(event.data) == FailureEntries::kType) return {};
+      return {Bytes(event.data)};
+    });
+    restart_cluster(common_disks);
+    for (const Ballot ballot : {2, 3}) {
+      if (ballot == 3) restart_cluster(crash_cluster());
+      wait_until([&] { return get_replica(0).get_status().ballot == ballot; });
+      if (static_cast<int>(ballot) < GetParam()) continue;
+      wait_until([&] { return get_replica(2).get_status().synced_lsn == make_lsn(ballot, 0); });
+    }
+    const SimulatedDisk::Snapshot abandoned_disk = crash_cluster().back();
+    world_.get_network().set_message_editor(nullptr);
+
+    if (is_second_replica_lagging) {
+      world_.get_network().block_link(get_replica(0).address, get_replica(1).address);
+    }
+    restart_cluster(common_disks);
+    increment_counter();
+    ASSERT_EQ(get_node_status().ballot, 2);
+    wait_until_synced(0);
+    if (!is_second_replica_lagging) wait_until_synced(1);
+    Snapshots mixed_disks = crash_cluster();
+    mixed_disks.back() = abandoned_disk;
+    world_.get_network().heal_partitions();
+    restart_cluster(mixed_disks);
+    world_.run_for(10s);
+  }
+};
+
+TEST_P(AbandonedStartRecordTest, MajorityContinuesItsHistory) {
+  start_with_abandoned_disk(/*is_second_replica_lagging=*/false);
+  EXPECT_EQ(read_counter(), 2);
+}
+
+TEST_P(AbandonedStartRecordTest, LaggingReplicaDoesNotFollowAbandonedDisk) {
+  start_with_abandoned_disk(/*is_second_replica_lagging=*/true);
+  ASSERT_EQ(get_node_status().wait_kind, WaitKind::kDivergedCopies);
+  EXPECT_THROW(salvage_cluster(), std::runtime_error);
+  EXPECT_EQ(salvage_cluster({.chosen_addresses = {get_replica(0).address}}).read_counter(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstBallots, AbandonedStartRecordTest, testing::Values(2, 3));
 
 using UnservedTermTest = RecoveryCluster;
 

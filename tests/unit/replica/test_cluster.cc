@@ -26,6 +26,11 @@ void TestMachine::lose_power() {
   disk.lose_power(0);
 }
 
+uint64_t get_test_seed() {
+  const char* value = std::getenv("MINITX_TEST_SEED");
+  return value == nullptr ? 1 : std::stoull(value);
+}
+
 TestCluster::TestCluster() {
   if (std::getenv("MINITX_TEST_LOG") == nullptr) spdlog::set_level(spdlog::level::off);
   config_.cluster_id = 7;

@@ -15,6 +15,9 @@
 
 namespace minitx {
 
+// Returns the environment variable MINITX_TEST_SEED, or 1.
+uint64_t get_test_seed();
+
 // A machine that runs one replica or the manager. Its host name is its address.
 struct TestMachine {
   TestMachine(SimulatedWorld& world, const std::string& address, std::optional<NodeId> node_id)
@@ -91,7 +94,7 @@ class TestCluster : public testing::Test {
   // Declares the disks of `machines` destroyed, as `minitx resume` does.
   Status resume_without(const std::vector<const TestMachine*>& machines);
 
-  SimulatedWorld world_{1};
+  SimulatedWorld world_{get_test_seed()};
   ClusterConfig config_;
   ReplicaOptions replica_options_;
   ManagerOptions manager_options_;
