@@ -60,6 +60,29 @@ An independent review refuted that in part: the disks were equal only because no
 | **Two copies confirm no ballot** | Chosen for the last row. If the managers and B restart beside a running A, the node now needs an election. |
 
 What remains is forced, and [the guarantees](../docs/guarantees.md#limits) have the proof. Storing the end on A before C counts would still lose the update to a revert of both A and B, and would stop B and C while A is down.
-A client that has only the marker counts if it reaches a manager; a replica relays its proofs, but not its failure epoch.
+
+### Witnesses without a link to the leader
+
+The marker first counted only on a direct connection to the leading manager. Four more schedules served without a durable update, although a witness reached a server that reached the leader.
+
+| Witness | Reaches | Why it prevented nothing |
+|---|---|---|
+| An idle client | Only replicas | A replica relayed its proofs, and it had none. |
+| An idle client | Only a standby manager | The standby refused it. |
+| C | Only replicas | Only clients had a witness link. |
+| A manager that was not reverted | Only replicas | The same |
+
+| Option | Result |
+|---|---|
+| The relaying replica adopts the client's entries | Rejected: a client's entries are unverified, and a replica would store them for good. |
+| The replica forwards the summary in the client's `Hello` | Rejected: the leader may change after the `Hello`, and the client may learn the marker later. |
+| **Each reply to the poll has the summary, and every process without a leader keeps a witness link** | Chosen: one rule for all kinds. A wrong summary can only make a node wait. |
+
+**A wrong guess.** With its link, C still prevented nothing. The update was in the log before the marker, which is a lazy record, so C had synced the update and lost the marker with the power.
+C now counts only once it has synced the marker. That costs one sync per return. The primary must flush the marker at once, since a lazy record waits for the pending commits, which wait for C.
+
+A path over two relays is not followed. The poll is bounded in time, so a witness that finds its one working link too late misses it, as a client with a proof does.
+
+### Shared hosts
 
 The review also found that a manager on the host of both A and B counted as independent, although C on another host could survive the revert of that one disk. That node now waits.

@@ -75,8 +75,8 @@ void discard_exclusion(NodeId node_id, StateKeeper& keeper) {
   record.is_exclusion_unreverted = false;
 }
 
-void discard_exclusions_if_behind(const FailureLogSummary& client_log, StateKeeper& keeper) {
-  if (keeper.get_state().failure_log.find_common_epoch(client_log) == client_log.epoch) return;
+void discard_exclusions_if_behind(const FailureLogSummary& witness_log, StateKeeper& keeper) {
+  if (keeper.get_state().failure_log.find_common_epoch(witness_log) == witness_log.epoch) return;
   for (NodeId node_id = 0; node_id < keeper.get_state().ballots.size(); ++node_id) {
     discard_exclusion(node_id, keeper);
   }

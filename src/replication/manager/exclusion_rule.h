@@ -20,8 +20,8 @@ std::optional<NodeId> parse_inclusion_marker(const FailureEntry& entry);
 // For managers that may have forgotten the end of the node's exclusion. A serving primary reports
 // a current exclusion again.
 void discard_exclusion(NodeId node_id, StateKeeper& keeper);
-// Discards all of them if a client has failure entries that the managers lack.
-void discard_exclusions_if_behind(const FailureLogSummary& client_log, StateKeeper& keeper);
+// Discards all of them if a witness has failure entries that the managers lack.
+void discard_exclusions_if_behind(const FailureLogSummary& witness_log, StateKeeper& keeper);
 
 // Returns the index of the excluded replica, unless one reverted disk could hide both the end of
 // the exclusion and a record that the excluded replica has helped to persist since.

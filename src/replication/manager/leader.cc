@@ -30,6 +30,7 @@ void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hel
     case ConnectionPurpose::kControl:
       return replicas_.accept_connection(std::move(connection), hello);
     case ConnectionPurpose::kSubscriber:
+    case ConnectionPurpose::kWitness:
       schedule_marker_repair(hello.failure_log.epoch);
       discard_exclusions_if_behind(hello.failure_log, keeper_);
       return subscribers_.accept_connection(std::move(connection), hello,

@@ -13,6 +13,7 @@
 #include "control/peer_relay.h"
 #include "manager/graceful_stop.h"
 #include "manager/leader.h"
+#include "manager/leaderless_witness.h"
 #include "manager/list_confirmation.h"
 #include "manager/replacement_detector.h"
 #include "manager/replicated_state_store.h"
@@ -54,7 +55,10 @@ class Manager::Implementation final : public StateKeeper::Observer,
   Status start(FatalErrorCallback on_fatal_error) {
     on_fatal_error_ = std::move(on_fatal_error);
     MINITX_RETURN_IF_ERROR(acceptor_.listen(network_, address_));
-    if (replicated_store_) replicated_store_->start();
+    if (replicated_store_) {
+      replicated_store_->start();
+      witness_.emplace(config_.cluster_id, address_, *replicated_store_, scheduler_, network_);
+    }
     keeper_.start();
     apply_confirmation();
     return {};
@@ -127,6 +131,9 @@ class Manager::Implementation final : public StateKeeper::Observer,
     }
     if (hello.purpose == ConnectionPurpose::kRelayedControl) {
       return relay_replica(std::move(connection), hello);
+    }
+    if (hello.purpose == ConnectionPurpose::kWitness) {
+      return accept_witness(std::move(connection), hello);
     }
     if (const FailureEntry* entry = get_stored_state().failure_log.find_latest_entry(hello.node_id);
         hello.purpose == ConnectionPurpose::kPeer && leader_ && entry != nullptr) {
@@ -216,6 +223,14 @@ class Manager::Implementation final : public StateKeeper::Observer,
     relay_.accept_connection(std::move(connection), hello, addresses[hello.sender_id]);
   }
 
+  // A standby relays the connection once, so that two of them form no loop.
+  void accept_witness(std::unique_ptr<Connection> connection, Hello hello) {
+    if (leader_) return leader_->accept_connection(std::move(connection), hello);
+    const std::string* address = get_consensus() ? get_consensus()->find_leader_address() : nullptr;
+    if (address == nullptr || std::exchange(hello.sender_id, 1) != 0) return;
+    relay_.accept_connection(std::move(connection), hello, *address);
+  }
+
   void send_addresses(Connection& connection) {
     Consensus* consensus = get_consensus();
     if (consensus == nullptr || !(consensus->is_leader() || consensus->find_leader())) return;
@@ -298,6 +313,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
     fatal_error_timer_.defer([this, error = std::move(error)] {
       acceptor_.close();
       destroy_leader();
+      witness_.reset();
       replicated_store_.reset();
       on_fatal_error_(error);
     });
@@ -312,6 +328,7 @@ class Manager::Implementation final : public StateKeeper::Observer,
   FatalErrorCallback on_fatal_error_;
   // Null with etcd.
   std::unique_ptr<ReplicatedStateStore> replicated_store_;
+  std::optional<LeaderlessWitness> witness_;
   ListConfirmation confirmation_{config_, address_, network_, [this] { apply_confirmation(); }};
   Timer confirmation_timer_{scheduler_};
   StateKeeper keeper_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/safety_rules.h"
+#include "manager/exclusion_rule.h"
 #include "manager/persisted_positions.h"
 
 namespace minitx {
@@ -186,8 +187,9 @@ bool OldDiskDetector::has_valid_proof(const DataLossClaim& claim) {
                         prover_->compute_proof(claim.node_id, claim.persisted_lsn, claim.term_id);
 }
 
-void OldDiskDetector::raise_proven_lsns(std::span<const DataLossClaim> proofs) {
-  for (const DataLossClaim& proof : proofs) {
+void OldDiskDetector::record_proof_reply(const ProofReply& reply) {
+  discard_exclusions_if_behind(reply.failure_log, keeper_);
+  for (const DataLossClaim& proof : reply.proofs) {
     // The client itself compares a proof of an earlier ballot with the failure entries.
     if (proof.node_id >= nodes_.size() ||
         get_lsn_ballot(proof.persisted_lsn) < get_entry_ballot(proof.node_id) ||

@@ -64,8 +64,9 @@ class OldDiskDetector {
   // Describes the proof that the node has served without a durable update.
   std::optional<std::string> describe_data_loss(NodeId node_id) const;
 
-  // Counts the valid ones of a client's `proofs` as persisted LSNs, and stores them at once.
-  void raise_proven_lsns(std::span<const DataLossClaim> proofs);
+  // Counts the valid ones of reply.proofs as persisted LSNs, and stores them at once. Discards the
+  // exclusions if the witness has failure entries that the managers lack.
+  void record_proof_reply(const ProofReply& reply);
   // Polls the replicas, once per node and ballot. Returns false if the node id is unknown and the
   // proof is invalid.
   bool verify_claim(const DataLossClaim& claim);

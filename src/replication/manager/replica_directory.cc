@@ -439,7 +439,7 @@ bool ReplicaDirectory::handle_message(SessionId /*id*/, const DataLossClaim& cla
 }
 
 bool ReplicaDirectory::handle_message(SessionId id, const ProofReply& reply) {
-  detector_.raise_proven_lsns(reply.proofs);
+  detector_.record_proof_reply(reply);
   get_client_poller().record_reply(sessions_.at(id).poll_peer_id, reply);
   return true;
 }

@@ -43,6 +43,7 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
   void adopt_list(ManagerList list);
   // Returns nullptr until the local copy is loaded and has a list.
   Consensus* get_consensus() { return consensus_.get(); }
+  const StateCopy& get_copy() const { return copy_; }
   EvidenceReporter& get_evidence_reporter() { return evidence_reporter_; }
 
   void load(LoadCallback callback) override;

@@ -12,7 +12,8 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
                                       const ClusterState& state) {
   send_failure_entries(*connection, state.failure_log, hello.failure_log);
   // Thousands of subscribers move to a new leader at once.
-  if (hello.sender_id == compute_membership_digest(state.membership)) {
+  const bool is_witness = hello.purpose == ConnectionPurpose::kWitness;
+  if (!is_witness && hello.sender_id == compute_membership_digest(state.membership)) {
     send_message(*connection, MembershipUnchanged{});
   } else {
     send_message(*connection, state.membership);
@@ -23,7 +24,7 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
       return detector_.verify_claim(*claim);
     }
     if (const auto reply = decode_message<ProofReply>(message)) {
-      detector_.raise_proven_lsns(reply->proofs);
+      detector_.record_proof_reply(*reply);
       poller_.record_reply(subscriber->poll_peer_id, *reply);
       return true;
     }
@@ -43,7 +44,9 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
   };
   subscriber->channel.emplace(on_message, on_close).adopt(std::move(connection));
   // A command has no proofs, and a client without a failure entry has only just started.
-  if (hello.sender_id != 0) subscriber->poll_peer_id = poller_.add_peer(*subscriber->channel);
+  if (is_witness || hello.sender_id != 0) {
+    subscriber->poll_peer_id = poller_.add_peer(*subscriber->channel);
+  }
   if (hello.failure_log.epoch != 0) poller_.extend_reconnection_period();
 }
 

@@ -28,7 +28,11 @@ bool ExclusionTracker::update_positions(const Positions& positions, Lsn persiste
     complete_count += positions[index].synced_lsn >= persisted_lsn;
   }
   if (is_ending_) return false;
-  if (uncounted_index_) {
+  if (marker_lsn_ && positions[*uncounted_index_].synced_lsn >= *marker_lsn_) {
+    marker_lsn_.reset();
+    uncounted_index_.reset();
+  }
+  if (uncounted_index_ && !marker_lsn_) {
     if (!positions[*uncounted_index_].is_responsive_voter) return false;
     is_ending_ = true;
     set_report(Exclusion::kNoReplica);
@@ -40,15 +44,17 @@ bool ExclusionTracker::update_positions(const Positions& positions, Lsn persiste
       complete_count < positions.size() - 1 || get_lsn_ballot(persisted_lsn) != report_.ballot) {
     return false;
   }
+  if (uncounted_index_.value_or(index) != index) return false;
+  marker_lsn_.reset();
   uncounted_index_ = index;
   set_report(index);
   return true;
 }
 
-bool ExclusionTracker::handle_stored_exclusion(const Exclusion& stored) {
+bool ExclusionTracker::handle_stored_exclusion(const Exclusion& stored, Lsn last_lsn) {
   if (!is_ending_ || stored != report_) return false;
   is_ending_ = false;
-  uncounted_index_.reset();
+  if (uncounted_index_) marker_lsn_ = last_lsn;
   return true;
 }
 

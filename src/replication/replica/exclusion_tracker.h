@@ -1,5 +1,7 @@
 // The primary's side of an Exclusion. It stops counting a replica before it reports the exclusion,
-// and counts it again only after the managers have stored the end.
+// and counts it again only after the managers have stored the end, and the replica has synced the
+// marker of that end. Its disk is then a witness of the end whenever it has helped to persist a
+// record.
 #pragma once
 
 #include <array>
@@ -24,8 +26,9 @@ class ExclusionTracker {
 
   // Returns whether get_report has changed.
   bool update_positions(const Positions& positions, Lsn persisted_lsn, TimePoint now);
-  // Returns whether a replica counts again.
-  bool handle_stored_exclusion(const Exclusion& stored);
+  // Returns whether `stored` ends the exclusion. The log up to `last_lsn` has the marker of the
+  // end, or has no data record of this ballot.
+  bool handle_stored_exclusion(const Exclusion& stored, Lsn last_lsn);
 
   const Exclusion& get_report() const { return report_; }
   std::optional<size_t> get_uncounted_index() const { return uncounted_index_; }
@@ -38,6 +41,8 @@ class ExclusionTracker {
   std::optional<size_t> uncounted_index_;
   // report_ ends the exclusion of uncounted_index_, which the managers may still store.
   bool is_ending_ = false;
+  // Set once they have stored the end. uncounted_index_ counts when it has synced this LSN.
+  std::optional<Lsn> marker_lsn_;
   std::array<TimePoint, Exclusion::kReplicaCount> last_vote_times_;
 };
 

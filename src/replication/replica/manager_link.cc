@@ -13,8 +13,10 @@ constexpr int kMaxReconnectFactor = 6;
 
 }  // namespace
 
-ManagerLink::ManagerLink(const ClusterConfig& config, const ReplicaOptions& options,
-                         Scheduler& scheduler, Network& network, Observer& observer)
+ManagerLink::ManagerLink(const ClusterConfig& config, std::string address,
+                         const Membership& membership, const FailureLog& failure_log,
+                         const ReplicaOptions& options, Scheduler& scheduler, Network& network,
+                         Observer& observer)
     : addresses_(list_manager_addresses(config.managers)),
       observer_(observer),
       channel_({options.reconnect_interval, options.reconnect_interval * kMaxReconnectFactor,
@@ -22,6 +24,7 @@ ManagerLink::ManagerLink(const ClusterConfig& config, const ReplicaOptions& opti
                scheduler, network, *this),
       watcher_(config.cluster_id, WatcherKind::kReplica, scheduler, network,
                [this](size_t index) { follow_leader(index); }),
+      witness_(config.cluster_id, std::move(address), membership, failure_log, scheduler, network),
       report_timer_(scheduler) {
   channel_.set_address_count(addresses_.size());
 }
@@ -56,6 +59,7 @@ bool ManagerLink::accept_message(ByteView message) {
     channel_.reset_failures();
     silent_indexes_.clear();
     is_registered_ = true;
+    witness_.stop();
     reconnect_index_.reset();
   }
   return observer_.handle_manager_message(message);
@@ -129,6 +133,7 @@ void ManagerLink::connect(bool is_relayed) {
       channel_.connect(addresses_[is_relayed ? relay_index_ : manager_index_]),
       is_relayed ? std::optional(manager_index_) : std::nullopt);
   channel_.await_answer();
+  witness_.start();
 }
 
 void ManagerLink::schedule_report() {

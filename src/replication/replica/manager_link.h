@@ -1,10 +1,12 @@
 // A replica's connection to the leading manager, which it finds by trying the managers in turn, or
 // from a new leader's notice. A manager that does not answer is also tried through another one.
+// Until it is registered, the replica testifies through another replica.
 #pragma once
 
 #include <set>
 
 #include "control/control_messages.h"
+#include "control/server_witness.h"
 #include "protocol/leader_watcher.h"
 #include "replica/replica_options.h"
 
@@ -25,7 +27,8 @@ class ManagerLink final : private ReconnectingChannel::Owner {
   };
 
   // The references must outlive the link.
-  ManagerLink(const ClusterConfig& config, const ReplicaOptions& options, Scheduler& scheduler,
+  ManagerLink(const ClusterConfig& config, std::string address, const Membership& membership,
+              const FailureLog& failure_log, const ReplicaOptions& options, Scheduler& scheduler,
               Network& network, Observer& observer);
 
   // Does nothing if the link has been started.
@@ -70,6 +73,7 @@ class ManagerLink final : private ReconnectingChannel::Owner {
   Observer& observer_;
   ReconnectingChannel channel_;
   LeaderWatcher watcher_;
+  ServerWitness witness_;
   size_t manager_index_ = 0;
   // The connection to manager_index_ goes through the manager at relay_index_.
   bool is_relayed_ = false;

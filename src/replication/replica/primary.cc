@@ -173,7 +173,10 @@ void Primary::update_exclusion() {
 }
 
 void Primary::handle_stored_exclusion(const Exclusion& stored) {
-  if (exclusion_.handle_stored_exclusion(stored)) update_positions();
+  if (!exclusion_.handle_stored_exclusion(stored, last_lsn_)) return;
+  // The marker is a lazy record, which would wait for the commits that wait for it.
+  flush_log();
+  update_positions();
 }
 
 void Primary::update_positions() {

@@ -1,6 +1,12 @@
 #include "replica/proof_relay.h"
 
 namespace minitx {
+namespace {
+
+// A FailureLogSummary has at most one digest per bit of its epoch.
+constexpr size_t kMaxDigestCount = 8 * sizeof(FailureEpoch);
+
+}  // namespace
 
 // A client repeats its claims, and the next leader polls again, so an unregistered replica drops
 // the message.
@@ -40,8 +46,9 @@ void ProofRelay::send_missing_entries(Client& client) {
 }
 
 void ProofRelay::handle_request(const ProofRequest& request) {
-  poll_.start_poll(request.node_ids,
-                   [this, poll_id = request.poll_id] { forward_message(ProofReply{poll_id}); });
+  poll_.start_poll(request.node_ids, [this, poll_id = request.poll_id] {
+    forward_message(ProofReply{.poll_id = poll_id, .failure_log = failure_log_.create_summary()});
+  });
 }
 
 // Another replica may reach the leader, so an unregistered one keeps a client for one interval.
@@ -56,8 +63,8 @@ bool ProofRelay::handle_message(Client& /*client*/, const DataLossClaim& claim) 
 }
 
 bool ProofRelay::handle_message(Client& client, const ProofReply& reply) {
-  if (reply.proofs.size() > kMaxNodeCount ||
-      (!reply.proofs.empty() && !forward_message(ProofReply{.proofs = reply.proofs}))) {
+  if (reply.proofs.size() > kMaxNodeCount || reply.failure_log.digests.size() > kMaxDigestCount ||
+      !forward_message(ProofReply{.proofs = reply.proofs, .failure_log = reply.failure_log})) {
     return false;
   }
   poll_.record_reply(client.peer_id, reply.poll_id);

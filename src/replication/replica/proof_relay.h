@@ -1,5 +1,6 @@
 // A replica's connections of ConnectionPurpose::kWitness. It passes the manager's polls to clients
-// that reach no manager, and their proofs and claims back. Only the manager verifies them.
+// and servers that reach no leader, and their replies and claims back. Only the manager verifies
+// them.
 #pragma once
 
 #include <list>

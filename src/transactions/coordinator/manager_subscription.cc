@@ -109,8 +109,12 @@ Status ManagerSubscription::handle_message(ByteView message) {
     return {};
   }
   if (const auto request = decode_message<ProofRequest>(message)) {
-    channel_.get_channel().send(observer_.answer_proof_request(*request));
+    channel_.get_channel().send(witness_link_.create_reply(*request));
     return {};
+  }
+  if (const auto refusal = decode_message<Refusal>(message);
+      refusal && refusal->code == StatusCode::kUnavailable) {
+    witness_link_.set_standby_address(channel_.get_address());
   }
   if (!decode_message<SubscriptionProbe>(message) &&
       !decode_message<MembershipUnchanged>(message)) {

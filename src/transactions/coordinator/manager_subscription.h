@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "coordinator/replica_inquiry.h"
-#include "coordinator/witness_link.h"
 #include "protocol/data_loss.h"
 #include "protocol/leader_watcher.h"
+#include "protocol/witness_link.h"
 
 namespace minitx {
 

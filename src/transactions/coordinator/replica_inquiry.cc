@@ -1,6 +1,6 @@
 #include "coordinator/replica_inquiry.h"
 
-#include "coordinator/replica_cursor.h"
+#include "protocol/replica_cursor.h"
 
 namespace minitx {
 

@@ -37,7 +37,7 @@ enum class ConnectionPurpose : uint8_t {
   kBallotCheck,     // Client to follower.
   kRelayedClient,   // As kClient, through a follower. It never has the cluster credential.
   kRelayedControl,  // As kControl, through another manager. sender_id is the target's index.
-  kWitness,         // Client without a manager to any replica; see proof_messages.h.
+  kWitness,         // Process without a leading manager to any server; see witness_link.h.
 };
 
 struct Hello {

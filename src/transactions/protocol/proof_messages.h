@@ -1,5 +1,6 @@
-// The poll in which clients testify before a node restarts from its disks (S14). The leading
-// manager asks its subscribers and the replicas, and each replica asks its kWitness connections.
+// The poll in which clients, and servers without a leading manager, testify before a node restarts
+// from its disks (S14). The leader asks its subscribers, its kWitness connections and the replicas,
+// and each replica asks its own kWitness connections.
 #pragma once
 
 #include "env/scheduler.h"
@@ -16,11 +17,13 @@ struct ProofRequest {
 
 struct ProofReply {
   static constexpr MessageType kType = 11;
-  // A replica forwards proofs with poll_id 0, and sends the request's id after the last of them.
+  // A replica forwards replies with poll_id 0, and sends the request's id after the last of them.
   uint64_t poll_id = 0;
   // The latest proven LSN of each requested node that the client has used.
   std::vector<DataLossClaim> proofs;
-  MINITX_FIELDS(poll_id, proofs)
+  // Of the witness. An entry that the managers lack may be the end of an exclusion.
+  FailureLogSummary failure_log;
+  MINITX_FIELDS(poll_id, proofs, failure_log)
 };
 
 // The server returns it, so that an idle client notices a connection on which no poll would arrive.

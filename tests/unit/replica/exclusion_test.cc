@@ -85,6 +85,20 @@ TEST_F(ExclusionTest, NodeServesAfterPowerFailures) {
   EXPECT_FALSE(get_node_status().replicas[2].is_excluded);
 }
 
+TEST_F(ExclusionTest, WitnessesWithoutNewEntriesDelayNoRestart) {
+  exclude_last_replica();
+  world_.get_network().partition_hosts(client_process_.get_host_name(), get_manager().address);
+  world_.get_network().partition_hosts(get_replica(2).address, get_manager().address);
+  world_.get_network().block_link(get_replica(0).address, get_replica(2).address);
+  start_machine(get_replica(2));
+  world_.run_for(15s);
+  ASSERT_TRUE(get_node_status().replicas[2].is_excluded);
+  get_replica(0).kill();
+  start_machine(get_replica(0));
+  wait_until([&] { return get_node_status().is_available; });
+  EXPECT_EQ(read_counter(), 2);
+}
+
 TEST_F(ExclusionTest, UndetectedRevertLosesNothing) {
   exclude_last_replica();
   const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
@@ -183,11 +197,28 @@ class RevertedExclusionTest : public ExclusionTest {
     start_machine(get_replica(1));
   }
 
-  void expect_wait_and_no_loss() {
+  void partition_from_machines(const std::string& host, const std::vector<TestMachine*>& machines) {
+    for (const TestMachine* machine : machines) {
+      world_.get_network().partition_hosts(host, machine->address);
+    }
+  }
+
+  // A witness tries the replicas in turn, and has found replica 0 before the election starts.
+  void restart_replicas_one_by_one() {
+    revert_machines({&get_replica(0)});
+    world_.run_for(10s);
+    start_machine(get_replica(1));
+  }
+
+  void expect_wait() {
     for (int step = 0; step < 2000; ++step) {
       world_.run_for(10ms);
       ASSERT_FALSE(get_replica(1).get_status().has_primary);
     }
+  }
+
+  void expect_wait_and_no_loss() {
+    expect_wait();
     start_machine(get_replica(2));
     EXPECT_EQ(read_counter(), 2);
   }
@@ -246,6 +277,67 @@ TEST_F(RevertedExclusionTest, IdleClientIsWitnessOfInclusion) {
   get_manager().kill();
   cut_power();
   restart_on_old_disks();
+  expect_wait_and_no_loss();
+}
+
+TEST_F(RevertedExclusionTest, IdleClientThatReachesOnlyReplicasIsWitnessOfInclusion) {
+  take_snapshots_during_exclusion();
+  SimulatedProcess process(world_, "idle-client");
+  const Coordinator idle_client(config_, process, process);
+  commit_without_second_replica();
+  world_.run_for(100ms);
+  partition_from_machines(process.get_host_name(), {&get_manager()});
+  cut_power();
+  revert_machines({&get_manager()});
+  // The client notices the silent manager within 9 s.
+  world_.run_for(10s);
+  restart_replicas_one_by_one();
+  expect_wait_and_no_loss();
+}
+
+TEST_F(RevertedExclusionTest, IdleClientThatReachesOnlyStandbyManagerIsWitnessOfInclusion) {
+  take_snapshots_during_exclusion(/*node_count=*/1, /*manager_count=*/3);
+  SimulatedProcess process(world_, "idle-client");
+  const Coordinator idle_client(config_, process, process);
+  commit_without_second_replica();
+  world_.run_for(100ms);
+  process.pause();
+  cut_power();
+  revert_machines({&get_manager(), &machines_[machines_.size() - 2]});
+  world_.run_for(5s);
+  partition_from_machines(process.get_host_name(), {&get_leading_manager(), &get_replica(0),
+                                                    &get_replica(1), &get_replica(2)});
+  process.resume();
+  world_.run_for(30s);
+  revert_machines({&get_replica(0)});
+  start_machine(get_replica(1));
+  expect_wait_and_no_loss();
+}
+
+TEST_F(RevertedExclusionTest, ExcludedReplicaThatReachesNoManagerIsWitnessOfInclusion) {
+  take_snapshots_during_exclusion();
+  commit_without_second_replica();
+  cut_power();
+  partition_from_machines(get_replica(2).address, {&get_manager()});
+  start_machine(get_replica(2));
+  revert_machines({&get_manager()});
+  restart_replicas_one_by_one();
+  expect_wait();
+  world_.get_network().heal_partitions();
+  EXPECT_EQ(read_counter(), 2);
+}
+
+TEST_F(RevertedExclusionTest, ManagerThatReachesOnlyReplicasIsWitnessOfInclusion) {
+  manager_options_.persisted_lsn_store_interval = 1000s;
+  take_snapshots_during_exclusion(/*node_count=*/1, /*manager_count=*/3);
+  commit_without_second_replica();
+  world_.run_for(100ms);
+  cut_power();
+  const std::vector<TestMachine*> managers = {&get_manager(), &machines_[machines_.size() - 2]};
+  partition_from_machines(machines_.back().address, managers);
+  revert_machines(managers);
+  start_machine(machines_.back());
+  restart_replicas_one_by_one();
   expect_wait_and_no_loss();
 }
 

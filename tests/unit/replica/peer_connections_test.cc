@@ -214,6 +214,11 @@ TEST_F(PeerConnectionsTest, RevocationWaitsAtAPrimaryThatLoadsTheRangeOfARecover
   world_.run_for(10ms);
   record_deliveries();
   get_replica(0).lose_power();
+  // A successor refuses a client that gets the failure entry first.
+  wait_until([&] { return get_replica(1).get_status().role == ReplicaRole::kPrimary; });
+  client_process_.pause();
+  wait_until([&] { return get_replica(1).get_status().is_serving; });
+  client_process_.resume();
   wait_until([&] { return result.has_value(); });
   EXPECT_TRUE(result->committed);
   EXPECT_EQ(read_counter(), initial_value + 1);

@@ -1,4 +1,4 @@
-// The order in which a client tries the replicas of a cluster when any of them will do.
+// The order in which a process tries the replicas of a cluster when any of them will do.
 #pragma once
 
 #include "protocol/handshake.h"

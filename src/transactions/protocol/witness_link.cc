@@ -1,7 +1,7 @@
-#include "coordinator/witness_link.h"
+#include "protocol/witness_link.h"
 
-#include "coordinator/replica_cursor.h"
 #include "protocol/backoff.h"
+#include "protocol/replica_cursor.h"
 
 namespace minitx {
 namespace {
@@ -17,32 +17,40 @@ constexpr Duration kMaxAnswerTimeout = 2s;
 
 WitnessLink::WitnessLink(ClusterId cluster_id, const Membership& membership,
                          const FailureLog& failure_log, Scheduler& scheduler, Network& network,
-                         Observer& observer)
+                         Observer& observer, std::string own_address)
     : cluster_id_(cluster_id),
       membership_(membership),
       failure_log_(failure_log),
       scheduler_(scheduler),
       network_(network),
       observer_(observer),
+      own_address_(std::move(own_address)),
       channel_(
           [this](ByteView message) {
-            return dispatch_message<WitnessHeartbeat, FailureEntries, ProofRequest>(
-                message, [this](const auto& decoded) { return handle_message(decoded); });
+            return dispatch_message<WitnessHeartbeat, SubscriptionProbe, ProofRequest>(
+                       message, [this](const auto& decoded) { return handle_message(decoded); }) ||
+                   observer_.merge_message(message).ok();
           },
-          [this] { try_next_replica(); }),
+          [this] { try_next_server(); }),
       timer_(scheduler) {}
 
 void WitnessLink::start() {
-  // A client without a failure entry has used no node.
+  // A process without a failure entry has seen no node serve.
   if (timer_.is_pending() || membership_.nodes.empty() || failure_log_.get_epoch() == 0) return;
   failure_count_ = timeout_count_ = 0;
   timer_.start_after(kMaxBackoff, [this] {
     replica_cursor_ = static_cast<uint32_t>(scheduler_.generate_random());
+    is_standby_attempt_ = true;  // The first attempt goes to a replica.
     open_connection();
   });
 }
 
 void WitnessLink::stop() {
+  standby_address_.clear();
+  close_connection();
+}
+
+void WitnessLink::close_connection() {
   channel_.close();
   has_answer_ = false;
   timer_.cancel();
@@ -53,11 +61,15 @@ void WitnessLink::send_claim(const DataLossClaim& claim) {
 }
 
 void WitnessLink::open_connection() {
-  const SelectedReplica replica = select_replica(membership_, ++replica_cursor_);
-  channel_.connect(network_, replica.address);
+  is_standby_attempt_ = !is_standby_attempt_ && !standby_address_.empty();
+  const SelectedReplica server = is_standby_attempt_
+                                     ? SelectedReplica{.address = standby_address_}
+                                     : select_replica(membership_, ++replica_cursor_);
+  if (server.address == own_address_) return try_next_server();
+  channel_.connect(network_, server.address);
   channel_.send(Hello{.cluster_id = cluster_id_,
                       .purpose = ConnectionPurpose::kWitness,
-                      .node_id = replica.node_id,
+                      .node_id = server.node_id,
                       .failure_log = failure_log_.create_summary()});
   send_heartbeat(double_duration(kInitialAnswerTimeout, timeout_count_, kMaxAnswerTimeout));
 }
@@ -66,7 +78,8 @@ void WitnessLink::send_heartbeat(Duration timeout) {
   channel_.send(WitnessHeartbeat{});
   timer_.start_after(timeout, [this] {
     ++timeout_count_;
-    try_next_replica();
+    if (is_standby_attempt_) standby_address_.clear();
+    try_next_server();
   });
 }
 
@@ -78,18 +91,20 @@ bool WitnessLink::handle_message(const WitnessHeartbeat& /*heartbeat*/) {
   return true;
 }
 
-bool WitnessLink::handle_message(const FailureEntries& entries) {
-  return observer_.merge_failure_entries(entries).ok();
+ProofReply WitnessLink::create_reply(const ProofRequest& request) {
+  ProofReply reply = observer_.answer_proof_request(request);
+  reply.failure_log = failure_log_.create_summary();
+  return reply;
 }
 
 bool WitnessLink::handle_message(const ProofRequest& request) {
   has_answer_ = true;
-  channel_.send(observer_.answer_proof_request(request));
+  channel_.send(create_reply(request));
   return true;
 }
 
-void WitnessLink::try_next_replica() {
-  stop();
+void WitnessLink::try_next_server() {
+  close_connection();
   timer_.start_after(draw_backoff(scheduler_, kInitialBackoff, failure_count_++, kMaxBackoff),
                      [this] { open_connection(); });
 }

@@ -1,5 +1,6 @@
-// A client's connection to some replica while no manager answers. The replica relays the leader's
-// polls and the client's claims, so the client stays a witness of reverted disks (S14).
+// The connection of a process that does not reach the leading manager to some replica, or to a
+// standby manager. That server relays the leader's polls and the process's claims, so the process
+// stays a witness of reverted disks (S14).
 #pragma once
 
 #include "env/scheduler.h"
@@ -18,23 +19,29 @@ class WitnessLink {
     virtual void claim_data_losses() = 0;
   };
 
-  // `membership` and `failure_log` are the client's current ones.
+  // `membership` and `failure_log` are the process's current ones. `own_address` is empty in a
+  // client.
   WitnessLink(ClusterId cluster_id, const Membership& membership, const FailureLog& failure_log,
-              Scheduler& scheduler, Network& network, Observer& observer);
+              Scheduler& scheduler, Network& network, Observer& observer,
+              std::string own_address = {});
 
   // Tries the replicas in turn until stop. Does nothing if the link has been started.
   void start();
   void stop();
-  // Does nothing until a replica has answered, which Observer::claim_data_losses follows.
+  // Every other attempt goes to the manager at `address`, until a timeout there or stop.
+  void set_standby_address(std::string address) { standby_address_ = std::move(address); }
+  ProofReply create_reply(const ProofRequest& request);
+  // Does nothing until a server has answered, which Observer::claim_data_losses follows.
   void send_claim(const DataLossClaim& claim);
 
  private:
   void open_connection();
+  void close_connection();
   void send_heartbeat(Duration timeout);
   bool handle_message(const WitnessHeartbeat& heartbeat);
-  bool handle_message(const FailureEntries& entries);
+  bool handle_message(const SubscriptionProbe& /*probe*/) { return true; }
   bool handle_message(const ProofRequest& request);
-  void try_next_replica();
+  void try_next_server();
 
   const ClusterId cluster_id_;
   const Membership& membership_;
@@ -42,7 +49,10 @@ class WitnessLink {
   Scheduler& scheduler_;
   Network& network_;
   Observer& observer_;
+  const std::string own_address_;
+  std::string standby_address_;
   MessageChannel channel_;
+  bool is_standby_attempt_ = false;
   bool has_answer_ = false;
   uint64_t replica_cursor_ = 0;
   uint32_t failure_count_ = 0;
