@@ -8,9 +8,14 @@ class ImageLocationTest : public TestCluster {
  protected:
   void start_with_data(size_t manager_count = 1) {
     start_cluster(3, 1, manager_count);
-    // Only a chunk without writes since the last checkpoint can be evicted.
-    ASSERT_TRUE(execute(Minitransaction().write(0, kNodeBytes - 4, "cold")).committed);
     write_bulk_data();
+    // Only a chunk with few changed bytes since the last checkpoint can be evicted.
+    const Bytes data(4 << 10, 'a');
+    for (uint64_t byte_count = 0;
+         byte_count < 2 * replica_options_.storage.max_checkpoint_log_bytes;
+         byte_count += data.size()) {
+      ASSERT_TRUE(execute(Minitransaction().write(0, data.size(), data)).committed);
+    }
     increment_counter();
     world_.run_for(1s);
   }
