@@ -21,9 +21,11 @@ Bytes generate_frame(FuzzedDataProvider& input) {
   if (input.ConsumeBool()) return encode(header) + input.ConsumeRandomLengthString(16);
   switch (header.type) {
     case FrameType::kOpen:
-      return encode(header, StreamRequest{static_cast<Credential>(input.ConsumeBool()),
-                                          static_cast<TrafficClass>(input.ConsumeBool()),
-                                          input.ConsumeBool(), address});
+      return encode(
+          header,
+          StreamRequest{static_cast<Credential>(input.ConsumeBool()),
+                        static_cast<TrafficClass>(input.ConsumeBool()),
+                        static_cast<StreamKind>(input.ConsumeIntegralInRange(0, 3)), address});
     case FrameType::kData:
       return encode(header) + Bytes(kMaxFramePayloadBytes + input.ConsumeBool(), '\0');
     case FrameType::kCredit:

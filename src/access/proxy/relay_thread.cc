@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "config/cluster_process.h"
+#include "proxy/process_state_reader.h"
 #include "proxy/proxy_network.h"
 #include "runtime/background_thread.h"
 
@@ -75,11 +76,13 @@ void RelayThread::add_process(FileDescriptor socket, TrafficClass traffic_class)
   client_count_ += is_client;
   // The task is pending once per open descriptor.
   loop_->post_task([this, socket = std::move(socket), traffic_class, is_client]() mutable {
+    ProcessStateReader read_state = is_client ? nullptr : create_process_state_reader(socket);
     auto connection = std::make_unique<RingConnection>(network_->get_socket_set(),
                                                        std::move(socket), true, &poller_);
     if (!is_client) connection->set_peer_pacer(&pacers_.server_rings);
-    relay_->add_process(std::move(connection), traffic_class,
-                        [this, is_client] { client_count_ -= is_client; });
+    relay_->add_process(
+        std::move(connection), traffic_class, [this, is_client] { client_count_ -= is_client; },
+        std::move(read_state));
   });
 }
 

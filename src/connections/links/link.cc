@@ -70,28 +70,33 @@ void Link::check_silence() {
   silence_timer_.start_after(timeouts_->ping_interval, [this] { check_silence(); });
 }
 
-void Link::set_monitor_timeout(Duration timeout) {
+void Link::create_monitor(Duration timeout, LocalPeer local_peer) {
   monitor_ = std::make_unique<PeerMonitor>(
-      scheduler_, timeout, [this] { send_frame({FrameType::kPing}); },
+      scheduler_, timeout, std::move(local_peer), [this] { send_frame({FrameType::kPing}); },
       [this] {
-        for (const StreamId stream_id : monitored_ids_) report_silence(*streams_.at(stream_id));
+        for (const StreamId id : monitored_ids_) report_server_state(*streams_.at(id));
       });
 }
 
-void Link::monitor_stream(LinkStream& stream) {
-  send_frame({FrameType::kMonitor, stream.id_});
-  if (monitor_ == nullptr || !is_established_) return;
+void Link::monitor_stream(LinkStream& stream, bool is_last_hop) {
   monitored_ids_.insert(stream.id_);
-  monitor_->start_pings();
-  if (monitor_->is_silent()) report_silence(stream);
+  if (!is_last_hop) return;
+  stream.reported_state_ = ServerState::kAlive;
+  report_server_state(stream);
 }
 
-void Link::report_silence(LinkStream& stream) {
-  stream.handle_silence(stream.is_reported_silent_ || (monitor_ && monitor_->is_silent()));
+// The pings start with the first report, so that no handshake counts as a stall.
+void Link::report_server_state(LinkStream& stream) {
+  ServerState state = stream.reported_state_;
+  if (state == ServerState::kAlive && monitored_ids_.contains(stream.id_)) {
+    monitor_->start_pings();
+    state = monitor_->get_state();
+  }
+  stream.handle_server_state(state);
 }
 
-void Link::send_silence(LinkStream& stream, bool is_silent) {
-  send_frame({FrameType::kSilence, stream.id_}, encode(is_silent));
+void Link::send_server_state(LinkStream& stream, ServerState state) {
+  send_frame({FrameType::kServerState, stream.id_}, encode(state));
 }
 
 void Link::open_stream(LinkStream& stream, const StreamRequest& request) {
@@ -110,6 +115,7 @@ void Link::add_stream(LinkStream& stream, StreamId stream_id, TrafficClass traff
   stream.link_ = this;
   stream.id_ = stream_id;
   stream.traffic_class_ = traffic_class;
+  stream.reported_state_ = ServerState::kUnknown;
   streams_.emplace(stream_id, &stream);
 }
 
@@ -256,16 +262,13 @@ bool Link::dispatch_frame(LinkFrameHeader header, ByteView payload) {
       }
       return reason.has_value();
     }
-    case FrameType::kMonitor:
-      if (stream != nullptr) stream->handle_monitor_request();
-      return true;
-    case FrameType::kSilence: {
-      const std::optional<bool> is_silent = decode<bool>(payload);
-      if (is_silent && stream != nullptr) {
-        stream->is_reported_silent_ = *is_silent;
-        report_silence(*stream);
+    case FrameType::kServerState: {
+      const std::optional<ServerState> state = decode<ServerState>(payload);
+      if (!state || *state > ServerState::kExiting) return false;
+      if (stream != nullptr && std::exchange(stream->reported_state_, *state) != *state) {
+        report_server_state(*stream);
       }
-      return is_silent.has_value();
+      return true;
     }
     case FrameType::kDelegate:
       if (stream != nullptr) stream->handle_delegate_frame(payload);
@@ -289,7 +292,8 @@ bool Link::handle_open_frame(StreamId stream_id, ByteView payload) {
   const std::optional<StreamRequest> request = decode<StreamRequest>(payload);
   return request && stream_id % 2 != last_opened_id_ % 2 &&
          request->credential <= Credential::kCluster &&
-         request->traffic_class <= TrafficClass::kServer && handle_open(stream_id, *request);
+         request->traffic_class <= TrafficClass::kServer && request->kind <= StreamKind::kMonitor &&
+         handle_open(stream_id, *request);
 }
 
 void Link::handle_close(const Status& reason) {

@@ -42,10 +42,8 @@ class LinkStream {
   virtual bool handle_credit(uint32_t credit_bytes) = 0;
   // The peer has closed the stream, or the link has failed. May destroy the stream.
   virtual void handle_end(const Status& reason) = 0;
-  // The stream's other process has called Connection::monitor_peer.
-  virtual void handle_monitor_request() {}
-  // Follows Link::monitor_stream. May destroy the stream, unless the link has a monitor timeout.
-  virtual void handle_silence(bool /*is_silent*/) {}
+  // For a stream of StreamKind::kMonitor. A state may repeat. Must not end any stream of the link.
+  virtual void handle_server_state(ServerState /*state*/) {}
   // May destroy the stream.
   virtual void handle_delegate_frame(ByteView /*message*/) {}
   // Returns the next bytes that may be sent; empty if there are none.
@@ -55,8 +53,8 @@ class LinkStream {
   Link* link_ = nullptr;
   StreamId id_ = 0;
   TrafficClass traffic_class_ = TrafficClass::kClient;
-  bool is_waiting_ = false;          // For its share of the link.
-  bool is_reported_silent_ = false;  // By the last kSilence frame.
+  bool is_waiting_ = false;                             // For its share of the link.
+  ServerState reported_state_ = ServerState::kUnknown;  // Of the hops behind the peer.
 };
 
 struct LinkTimeouts {
@@ -89,9 +87,9 @@ class Link : private ConnectionHandler {
   // output, and payload.size() <= kMaxFramePayloadBytes.
   bool try_send_data(LinkStream& stream, ByteView payload);
   void send_credit(LinkStream& stream, uint32_t credit_bytes);
-  // Arranges calls of handle_silence for this link's peer and for every hop behind it.
-  void monitor_stream(LinkStream& stream);
-  void send_silence(LinkStream& stream, bool is_silent);
+  // Makes handle_server_state also cover this link's peer. Precondition: create_monitor was called.
+  void monitor_stream(LinkStream& stream, bool is_last_hop);
+  void send_server_state(LinkStream& stream, ServerState state);
   // These two first send the stream's output, regardless of congestion. They call no handle_end.
   void send_delegate_frame(LinkStream& stream, ByteView message);
   void close_stream(LinkStream& stream, const Status& reason);
@@ -107,8 +105,7 @@ class Link : private ConnectionHandler {
   // The last call, after the streams have ended. Must destroy the link.
   virtual void handle_failure(const Status& reason) = 0;
 
-  // Without it, monitor_stream only forwards the request and the reports.
-  void set_monitor_timeout(Duration timeout);
+  void create_monitor(Duration timeout, LocalPeer local_peer = {});
   ConnectionHandler& get_handler() { return *this; }
   void set_connection(std::unique_ptr<Connection> connection, ClusterId cluster_id,
                       ByteView token = {});
@@ -143,7 +140,7 @@ class Link : private ConnectionHandler {
   void send_all_output(LinkStream& stream);
   void add_waiter(LinkStream& stream);
   void check_silence();
-  void report_silence(LinkStream& stream);
+  void report_server_state(LinkStream& stream);
 
   // The members that every frame touches come first.
   std::unique_ptr<Connection> connection_;

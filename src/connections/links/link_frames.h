@@ -31,13 +31,12 @@ struct LinkHello {
 
 // Each comment names the payload.
 enum class FrameType : uint8_t {
-  kOpen = 1,  // A StreamRequest.
-  kData,      // The next bytes of the stream's length-prefixed messages.
-  kCredit,    // A uint32_t: the receiver of the frame may send this many more bytes.
-  kClose,     // A CloseReason.
-  kMonitor,   // Empty: asks the proxies on the stream's path for kSilence frames.
-  kSilence,   // A bool: whether the stream's other process, or that process's proxy, is silent.
-  kDelegate,  // A message to or from the stream's StreamDelegate.
+  kOpen = 1,     // A StreamRequest.
+  kData,         // The next bytes of the stream's length-prefixed messages.
+  kCredit,       // A uint32_t: the receiver of the frame may send this many more bytes.
+  kClose,        // A CloseReason.
+  kServerState,  // A ServerState, toward the opener of a stream of StreamKind::kMonitor.
+  kDelegate,     // A message to or from the stream's StreamDelegate.
   // The remaining frames have stream id 0.
   kPing,
   kPong,
@@ -56,14 +55,19 @@ struct LinkFrameHeader {
 // A congested link gives each class an equal share, however many streams the class has.
 enum class TrafficClass : uint8_t { kClient, kServer };
 
+enum class StreamKind : uint8_t {
+  kConnection,
+  kProbe,    // Only tests the route. The last proxy closes it with StatusCode::kOk.
+  kMonitor,  // Each proxy pings its next hop, and reports the state. The server ignores it.
+};
+
 struct StreamRequest {
   // Of the process that opens the stream. Each hop lowers these two to what its peer has proven.
   Credential credential = Credential::kClient;
   TrafficClass traffic_class = TrafficClass::kClient;
-  // A probe only tests the route. The last proxy closes it with StatusCode::kOk.
-  bool is_probe = false;
+  StreamKind kind = StreamKind::kConnection;
   ByteView address;
-  MINITX_FIELDS(credential, traffic_class, is_probe, address)
+  MINITX_FIELDS(credential, traffic_class, kind, address)
 };
 
 // The code of a close which guarantees that no server has seen the stream, because the proxies have

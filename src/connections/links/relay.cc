@@ -34,14 +34,15 @@ class Relay::ProcessLink final : public RelayLink {
  public:
   // A paused process keeps its streams, as it would keep its sockets.
   ProcessLink(Relay& relay, std::unique_ptr<Connection> connection, TrafficClass traffic_class,
-              Task on_close)
+              Task on_close, ProcessStateReader read_state)
       : RelayLink(relay, Side::kAccepting, std::nullopt),
         is_client_(traffic_class == TrafficClass::kClient),
         on_close_(std::move(on_close)) {
     relay.client_count_ += is_client_;
     relay.process_links_.push_back(this);
     relay.schedule_load_sample();
-    set_monitor_timeout(relay.options_.process_timeout);
+    create_monitor(relay.options_.process_timeout,
+                   {std::move(read_state), &relay.sampled_peer_count_});
     set_connection(std::move(connection), relay.options_.cluster_id);
   }
 
@@ -69,7 +70,8 @@ class Relay::ProcessLink final : public RelayLink {
     const bool is_last_hop = target != nullptr;
     if (!is_last_hop) {
       target = relay_.connect_to_host(request.address);
-    } else if (is_client_ && relay_.client_count_ < relay_.options_.min_local_client_count) {
+    } else if (is_client_ && request.kind != StreamKind::kMonitor &&
+               relay_.client_count_ < relay_.options_.min_local_client_count) {
       target = nullptr;
     }
     route_stream(stream_id, request, credential_, target, is_last_hop);
@@ -113,6 +115,7 @@ class Relay::OutgoingHostLink final : public RelayLink {
  public:
   OutgoingHostLink(Relay& relay, std::string host)
       : RelayLink(relay, Side::kConnecting, relay.options_.timeouts), host_(std::move(host)) {
+    create_monitor(relay.options_.process_timeout / 8 * 3);
     set_connection(relay.network_.connect(join_address(host_, relay.options_.port), get_handler()),
                    relay.options_.cluster_id);
   }
@@ -146,7 +149,6 @@ class Relay::IncomingHostLink final : public RelayLink {
  public:
   IncomingHostLink(Relay& relay, std::unique_ptr<Connection> connection)
       : RelayLink(relay, Side::kAccepting, relay.options_.timeouts) {
-    set_monitor_timeout(relay.options_.process_timeout / 2);
     set_connection(std::move(connection), relay.options_.cluster_id);
   }
 
@@ -166,12 +168,14 @@ void Relay::RelayLink::route_stream(StreamId stream_id, StreamRequest request,
       std::max(get_stream_count(), target->get_stream_count()) >= kMaxStreamsPerLink) {
     return refuse_stream(stream_id, {kNoRouteCode, "no route"});
   }
-  if (is_last_hop && request.is_probe) return refuse_stream(stream_id, {});
-  const bool has_delegate = is_last_hop && request.traffic_class == TrafficClass::kServer;
+  if (is_last_hop && request.kind == StreamKind::kProbe) return refuse_stream(stream_id, {});
+  const bool has_delegate = is_last_hop && request.kind == StreamKind::kConnection &&
+                            request.traffic_class == TrafficClass::kServer;
   const auto [incoming_end, outgoing_end] = relay_.streams_.create_stream(
       is_last_hop, has_delegate ? relay_.options_.delegates : nullptr, request.address);
   accept_stream(incoming_end, stream_id, request.traffic_class);
   target->open_stream(outgoing_end, request);
+  if (request.kind == StreamKind::kMonitor) target->monitor_stream(outgoing_end, is_last_hop);
 }
 
 Relay::Relay(Scheduler& scheduler, Network& network, Authenticator authenticate,
@@ -197,8 +201,9 @@ LinkType& Relay::create_link(Arguments&&... arguments) {
 }
 
 void Relay::add_process(std::unique_ptr<Connection> connection, TrafficClass traffic_class,
-                        Task on_close) {
-  create_link<ProcessLink>(std::move(connection), traffic_class, std::move(on_close));
+                        Task on_close, ProcessStateReader read_state) {
+  create_link<ProcessLink>(std::move(connection), traffic_class, std::move(on_close),
+                           std::move(read_state));
 }
 
 void Relay::schedule_load_sample() {

@@ -28,8 +28,8 @@ struct RelayOptions {
   // would add two wake-ups to each exchange, and find few messages to coalesce.
   size_t min_local_client_count = 0;
   LinkTimeouts timeouts;  // Of the links between hosts.
-  // A monitored process is silent after this long without a pong. Another host's proxy is silent
-  // after half of it, because its own work is short and has priority over that of its processes.
+  // A monitored process is silent after it has been blocked this long without a pong. Another
+  // host's proxy is silent after 3/8 of it, because its work is short and has priority.
   Duration process_timeout = 200ms;
   ClientLoadOptions client_load;
   // Creates the delegates of the streams from servers to local servers. It must outlive the relay,
@@ -51,9 +51,10 @@ class Relay {
         const RelayOptions& options);
   ~Relay();
 
-  // `on_close` runs when the relay has closed the connection.
+  // `on_close` runs when the relay has closed the connection. Without `read_state`, a busy process
+  // counts as silent.
   void add_process(std::unique_ptr<Connection> connection, TrafficClass traffic_class,
-                   Task on_close = nullptr);
+                   Task on_close = nullptr, ProcessStateReader read_state = nullptr);
 
   size_t get_link_count() const { return links_.size(); }
   size_t get_backlog_bytes() const { return streams_.get_backlog_bytes(); }
@@ -87,6 +88,7 @@ class Relay {
   Network& network_;
   Authenticator authenticate_;
   const RelayOptions options_;
+  size_t sampled_peer_count_ = 0;  // See LocalPeer.
   RelayedStreams streams_;
   absl::btree_map<uint64_t, std::unique_ptr<RelayLink>> links_;  // By time of creation.
   uint64_t last_link_id_ = 0;

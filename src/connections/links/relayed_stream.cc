@@ -31,11 +31,8 @@ class RelayedStreams::End final : public LinkStream {
   bool handle_credit(uint32_t credit_bytes) override;
   void handle_end(const Status& reason) override;
   void handle_delegate_frame(ByteView message) override;
-  void handle_monitor_request() override {
-    get_other_end().get_link()->monitor_stream(get_other_end());
-  }
-  void handle_silence(bool is_silent) override {
-    get_other_end().get_link()->send_silence(get_other_end(), is_silent);
+  void handle_server_state(ServerState state) override {
+    get_other_end().get_link()->send_server_state(get_other_end(), state);
   }
   ByteView peek_output() override {
     return backlog_ ? ByteView(backlog_->bytes).substr(backlog_->sent_size) : ByteView();

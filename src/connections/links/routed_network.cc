@@ -48,6 +48,7 @@ class RoutedNetwork::ProxyLink final : public Link {
   void handle_establishment() override { network_.is_proxy_trusted_ = true; }
 
   bool handle_open(StreamId stream_id, const StreamRequest& request) override {
+    if (request.kind == StreamKind::kMonitor) return true;
     const auto listener = network_.listeners_.find(request.address);
     if (listener == network_.listeners_.end()) {
       refuse_stream(stream_id, {kNoRouteCode, "the server no longer listens"});
@@ -93,7 +94,7 @@ class RoutedNetwork::RoutedConnection final : public Connection,
     auto stream = std::make_unique<StreamConnection>(
         network.streams_, address_, [this](ByteView frames) { connect_directly(frames); });
     stream->set_handler(handler);
-    network.open_stream(*stream, address_, false);
+    network.open_stream(*stream, address_, StreamKind::kConnection);
     transport_ = std::move(stream);
   }
 
@@ -118,11 +119,10 @@ class RoutedNetwork::RoutedConnection final : public Connection,
     transport_->exempt_from_memory_limit();
   }
   Credential get_peer_credential() const override { return transport_->get_peer_credential(); }
-  bool is_monitored_by_peer() const override { return transport_->is_monitored_by_peer(); }
 
   void send_probe() {
     if (get_link() == nullptr && !find_host(address_).empty()) {
-      network_.open_stream(*this, address_, true);
+      network_.open_stream(*this, address_, StreamKind::kProbe);
     }
   }
 
@@ -264,6 +264,14 @@ StatusOr<std::unique_ptr<Listener>> RoutedNetwork::listen(const std::string& add
       std::make_unique<RoutedListener>(*this, address, std::move(listener)));
 }
 
+std::unique_ptr<ServerMonitor> RoutedNetwork::monitor_server(const std::string& address,
+                                                             ServerMonitor::Callback on_change) {
+  auto monitor = std::make_unique<MonitorStream>(monitors_, address, std::move(on_change),
+                                                 [this] { schedule_search(); });
+  links_.empty() ? schedule_search() : open_stream(*monitor, address, StreamKind::kMonitor);
+  return monitor;
+}
+
 void RoutedNetwork::prepare_route(const std::string& address) {
   const std::string host = find_host(address);
   if (host.empty() || !prepared_addresses_.try_emplace(host, address).second) return;
@@ -298,9 +306,9 @@ RoutedNetwork::ProxyLink& RoutedNetwork::select_link(const std::string& host) {
   return *links_[hash % links_.size()];
 }
 
-void RoutedNetwork::open_stream(LinkStream& stream, const std::string& address, bool is_probe) {
+void RoutedNetwork::open_stream(LinkStream& stream, const std::string& address, StreamKind kind) {
   select_link(find_host(address))
-      .open_stream(stream, {options_.credential, options_.traffic_class, is_probe, address});
+      .open_stream(stream, {options_.credential, options_.traffic_class, kind, address});
 }
 
 void RoutedNetwork::schedule_search() {
@@ -319,6 +327,10 @@ void RoutedNetwork::search_routes() {
   }
   if (!links_.empty()) {
     for (const auto& [id, connection] : direct_connections_) connection->send_probe();
+    for (MonitorStream* monitor : monitors_) {
+      if (monitor->get_link() != nullptr) continue;
+      open_stream(*monitor, monitor->get_address(), StreamKind::kMonitor);
+    }
   }
   if (links_.empty() || !direct_connections_.empty()) schedule_search();
 }

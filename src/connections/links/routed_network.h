@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "links/link.h"
+#include "links/monitor_stream.h"
 #include "transport/connection_set.h"
 
 namespace minitx {
@@ -49,6 +50,8 @@ class RoutedNetwork final : public Network {
                                       ConnectionHandler& handler) override;
   StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
                                              AcceptCallback callback) override;
+  std::unique_ptr<ServerMonitor> monitor_server(const std::string& address,
+                                                ServerMonitor::Callback on_change) override;
   void prepare_route(const std::string& address) override;
   bool should_relay_locally(const std::string& address) const override;
   std::unique_ptr<Connection> connect_through_proxy(const std::string& address,
@@ -69,7 +72,7 @@ class RoutedNetwork final : public Network {
   void detach_from_proxy(const Status& reason);
   // Precondition: !links_.empty().
   ProxyLink& select_link(const std::string& host);
-  void open_stream(LinkStream& stream, const std::string& address, bool is_probe);
+  void open_stream(LinkStream& stream, const std::string& address, StreamKind kind);
   void schedule_search();
   void search_routes();
 
@@ -85,6 +88,7 @@ class RoutedNetwork final : public Network {
   absl::btree_map<std::string, std::shared_ptr<AcceptCallback>, std::less<>> listeners_;
   absl::btree_map<std::string, std::string> prepared_addresses_;     // One for each host.
   absl::btree_map<uint64_t, RoutedConnection*> direct_connections_;  // By time of creation.
+  MonitorStream::Registry monitors_;
   uint64_t last_direct_id_ = 0;
   uint32_t search_backoff_count_ = 0;
   Timer search_timer_{scheduler_};

@@ -27,12 +27,6 @@ void StreamConnection::send_to_delegate(ByteView message) {
   if (get_link() != nullptr) get_link()->send_delegate_frame(*this, message);
 }
 
-bool StreamConnection::monitor_peer() {
-  if (!is_accepted() || get_link() == nullptr) return false;
-  get_link()->monitor_stream(*this);
-  return true;
-}
-
 void StreamConnection::write_output() {
   get_link()->send_output(*this);
   return_credit();

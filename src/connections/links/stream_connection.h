@@ -22,8 +22,6 @@ class StreamConnection final : public FramedConnection, public LinkStream {
   Credential get_peer_credential() const override { return peer_credential_; }
   std::string get_peer_name() const override;
   void send_to_delegate(ByteView message) override;
-  bool monitor_peer() override;
-  bool is_monitored_by_peer() const override { return is_monitored_by_peer_; }
 
  private:
   // What an outgoing stream needs until the first sign of the server.
@@ -39,8 +37,6 @@ class StreamConnection final : public FramedConnection, public LinkStream {
   bool handle_data(ByteView payload) override;
   bool handle_credit(uint32_t credit_bytes) override;
   void handle_end(const Status& reason) override;
-  void handle_monitor_request() override { is_monitored_by_peer_ = true; }
-  void handle_silence(bool is_silent) override { get_handler().handle_peer_silence(is_silent); }
   void handle_delegate_frame(ByteView message) override {
     get_handler().handle_delegate_message(message);
   }
@@ -51,7 +47,6 @@ class StreamConnection final : public FramedConnection, public LinkStream {
 
   uint32_t credit_bytes_ = kStreamWindowBytes;  // What this side may still send.
   uint32_t uncredited_bytes_ = 0;               // Received since the last credit frame.
-  bool is_monitored_by_peer_ = false;
   std::unique_ptr<Opening> opening_;
   const Credential peer_credential_;
   const std::string address_;  // Empty if accepted.

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "env/server_monitor.h"
 #include "minitx/status.h"
 #include "minitx/types.h"
 
@@ -35,8 +36,6 @@ class ConnectionHandler {
   // More bytes of a message of kLargeMessageBytes or more have arrived. Must not destroy the
   // connection.
   virtual void handle_partial_message(size_t /*message_bytes*/) {}
-  // See Connection::monitor_peer. A value may repeat.
-  virtual void handle_peer_silence(bool /*is_silent*/) {}
   // From the delegate in the proxy of the accepting side; see links/stream_delegate.h.
   virtual void handle_delegate_message(ByteView /*message*/) {}
 };
@@ -65,12 +64,6 @@ class Connection {
   virtual void exempt_from_memory_limit() {}
   // Valid once a message has arrived.
   virtual Credential get_peer_credential() const = 0;
-  // For an accepted connection. Returns true if the transport detects from now on that the peer's
-  // process or host has stopped or is cut off, and reports that to handle_peer_silence. It does not
-  // detect a stop of this host's proxy, so the caller still needs a heartbeat, but a rare one.
-  virtual bool monitor_peer() { return false; }
-  // Becomes true some time after the peer's monitor_peer has returned true.
-  virtual bool is_monitored_by_peer() const { return false; }
   // For an accepted connection. Does nothing unless this host's proxy carries it.
   virtual void send_to_delegate(ByteView /*message*/) {}
   // False if it shares its transport with other connections.
@@ -98,6 +91,13 @@ class Network {
                                               ConnectionHandler& handler) = 0;
   virtual StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
                                                      AcceptCallback callback) = 0;
+  // Has the proxies report the state of the server that listens at `address`. They do not report a
+  // stop of this host's proxy, so the caller still needs a timeout, but a long one. Returns null if
+  // the network has no proxies. The network must outlive the monitor.
+  virtual std::unique_ptr<ServerMonitor> monitor_server(const std::string& /*address*/,
+                                                        ServerMonitor::Callback /*on_change*/) {
+    return nullptr;
+  }
   // Announces that a later connect may name `address`, so that it then needs no name lookup.
   virtual void prepare_route(const std::string& /*address*/) {}
   // Returns whether a connection waits for the lookup of its host name.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace minitx {
 namespace {
 
@@ -9,6 +11,8 @@ namespace {
 constexpr Duration kReconnectDelay = 200ms;
 // A host that has lost power closes no connection.
 constexpr Duration kConnectionTimeout = 1s;
+// A peer that is alive, but busy or without a CPU, may be silent for this many such timeouts.
+constexpr int kMaxBusyTimeoutFactor = 8;
 
 }  // namespace
 
@@ -32,7 +36,11 @@ ManagerPeers::ManagerPeers(ClusterId cluster_id, ManagerList list, size_t own_in
       observer_(observer) {
   for (size_t index = 0; index < list_.addresses.size(); ++index) {
     peers_.emplace_back(*this, index);
-    if (index != own_index_) connect_peer(index);
+    if (index == own_index_) continue;
+    connect_peer(index);
+    peers_[index].monitor = network.monitor_server(
+        list_.addresses[index],
+        [this, index](ServerState state) { peers_[index].server_state = state; });
   }
 }
 
@@ -58,9 +66,13 @@ void ManagerPeers::count_silence(Duration elapsed, Duration timeout) {
     if (index == own_index_) continue;
     Peer& peer = peers_[index];
     peer.silence += elapsed;
-    if (peer.silence > timeout) peer.is_heard = false;
+    const Duration busy_timeout = peer.server_state == ServerState::kAlive
+                                      ? kMaxBusyTimeoutFactor * kConnectionTimeout
+                                      : Duration::zero();
+    if (peer.silence > std::max(timeout, busy_timeout)) peer.is_heard = false;
     peer.unconfirmed_time = find_status(index) ? Duration{} : peer.unconfirmed_time + elapsed;
-    if (peer.unconfirmed_time >= (peer.outbound.is_open() ? kConnectionTimeout : kReconnectDelay)) {
+    if (peer.unconfirmed_time >=
+        (peer.outbound.is_open() ? std::max(kConnectionTimeout, busy_timeout) : kReconnectDelay)) {
       connect_peer(index);
     }
   }

@@ -34,7 +34,7 @@ class ManagerPeers {
   // Takes a connection whose sender has the same addresses. Precondition: `index` is a peer's.
   void accept_connection(size_t index, std::unique_ptr<Connection> connection);
   // Call at each heartbeat. Silence is counted in these calls, so a pause of this process does not
-  // make its peers look dead.
+  // make its peers look dead. A peer that the proxies report as alive has a longer timeout.
   void count_silence(Duration elapsed, Duration timeout);
 
   // Returns the peer's status if the two managers hear each other; otherwise nullptr.
@@ -61,6 +61,8 @@ class ManagerPeers {
     // How long the peer has not confirmed that the outbound connection works.
     Duration unconfirmed_time{};
     std::string last_refusal;
+    ServerState server_state = ServerState::kUnknown;
+    std::unique_ptr<ServerMonitor> monitor;
   };
 
   void connect_peer(size_t index);

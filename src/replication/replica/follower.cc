@@ -29,8 +29,8 @@ void append_fragment(Bytes& fragments, ByteView data) {
 
 }  // namespace
 
-Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCopy& copy,
-                   Observer& observer)
+Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, Network& network,
+                   LocalCopy& copy, Observer& observer)
     : options_(options),
       scheduler_(scheduler),
       copy_(copy),
@@ -40,13 +40,8 @@ Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCop
             return dispatch_message<Append, Lead, BeginCopy, BeginLog, DiscardOldData>(
                 message, [this](const auto& decoded) { return handle_message(decoded); });
           },
-          [this] { disconnect(); }, [this](bool is_silent) { handle_peer_silence(is_silent); }),
-      silence_detector_(scheduler, options.primary_timeout,
-                        [this] {
-                          spdlog::warn("the primary is silent: address={} ballot={}",
-                                       session_.primary_address, session_.ballot);
-                          observer_.handle_follower_change();
-                        }),
+          [this] { disconnect(); }),
+      primary_detector_(options, scheduler, network, [this] { handle_detector_change(); }),
       flush_timer_(scheduler),
       acknowledgment_timer_(scheduler) {}
 
@@ -55,15 +50,11 @@ void Follower::accept_connection(std::unique_ptr<Connection> connection, Ballot 
   session_.ballot = ballot;
   connection->exempt_from_memory_limit();
   channel_.adopt(std::move(connection));
-  silence_detector_.set_base_timeout(
-      channel_.get_connection().monitor_peer()
-          ? std::max(options_.follower_timeout, options_.primary_timeout)
-          : options_.primary_timeout);
 }
 
 void Follower::disconnect() {
   channel_.close();
-  silence_detector_.cancel();
+  primary_detector_.stop_monitoring();
   acknowledgment_timer_.cancel();
   ++session_id_;
   session_ = {};
@@ -103,6 +94,7 @@ bool Follower::handle_message(const Lead& lead) {
                              !observer_.may_discard_record(persisted_lsn);
   if (has_refused_old_primary_) return false;
   session_.primary_address = lead.primary_address;
+  primary_detector_.start_monitoring(lead.primary_address);
   session_.phase = Phase::kPreparing;
   session_.primary_lsn = lead.ballot_ends.empty() ? 0 : lead.ballot_ends.back();
   if (copy_.is_damaged()) {
@@ -166,7 +158,7 @@ bool Follower::handle_message(const BeginLog& begin) {
   copy_.get_fork_detector().clear_conflict();
   session_.rejoin_lsn = std::max(begin.rejoin_lsn, copy_.get_storage().get_consistent_lsn());
   if (!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum)) is_voter_ = true;
-  record_progress();
+  primary_detector_.record_progress();
   complete_catch_up();
   schedule_acknowledgment(Duration::zero());
   return true;
@@ -187,7 +179,7 @@ bool Follower::handle_message(const DiscardOldData&) {
 
 bool Follower::handle_message(const Append& append) {
   if (session_.phase == Phase::kAwaitingLead) return false;
-  silence_detector_.set_extra_timeout(std::clamp(append.extra_timeout, {}, kMaxExtraTimeout));
+  primary_detector_.set_extra_timeout(std::clamp(append.extra_timeout, {}, kMaxExtraTimeout));
   session_.round_trip_time = append.round_trip_time;
   session_.read_round = append.read_round;
   if (session_.is_hand_over_requested != append.requests_hand_over) {
@@ -200,7 +192,7 @@ bool Follower::handle_message(const Append& append) {
     // A primary that does not hear this follower makes no progress, and must be replaced.
     session_.send_time = append.send_time;
     session_.arrival_time = scheduler_.get_time();
-    record_progress();
+    primary_detector_.record_progress();
   }
 
   bool is_valid = true;
@@ -262,20 +254,10 @@ bool Follower::handle_piece(ByteView piece) {
   return true;
 }
 
-void Follower::handle_peer_silence(bool is_silent) {
-  if (std::exchange(session_.is_reported_silent, is_silent) == is_silent) return;
-  if (is_silent) {
-    silence_detector_.record_silence();
-  } else if (session_.phase != Phase::kAwaitingLead) {
-    record_progress();
-  }
-}
-
-void Follower::record_progress() {
-  if (session_.is_reported_silent) return;
-  const bool had_primary = has_primary();
-  silence_detector_.record_progress();
-  if (!had_primary) observer_.handle_follower_change();
+void Follower::handle_detector_change() {
+  // The primary must resume its frequent heartbeats before primary_timeout expires.
+  if (!primary_detector_.is_monitored()) schedule_acknowledgment(Duration::zero());
+  observer_.handle_follower_change();
 }
 
 void Follower::handle_storage_progress() {
@@ -325,7 +307,8 @@ void Follower::send_acknowledgment() {
                              .is_disk_healthy = copy_.is_disk_healthy(),
                              .latest_sync_latency = copy_.get_latest_sync_latency(),
                              .is_log_full = copy_.is_log_full(),
-                             .lacks_space_for_copy = lacks_space_for_copy()};
+                             .lacks_space_for_copy = lacks_space_for_copy(),
+                             .is_primary_monitored = primary_detector_.is_monitored()};
   if (session_.phase == Phase::kStreaming) {
     acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
     acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();

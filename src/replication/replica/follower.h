@@ -6,8 +6,8 @@
 
 #include "env/spare_object.h"
 #include "protocol/message_channel.h"
-#include "protocol/silence_detector.h"
 #include "replica/local_copy.h"
+#include "replica/primary_detector.h"
 #include "replica/replication_messages.h"
 
 namespace minitx {
@@ -27,7 +27,7 @@ class Follower {
   };
 
   // The references must outlive the follower.
-  Follower(const ReplicaOptions& options, Scheduler& scheduler, LocalCopy& copy,
+  Follower(const ReplicaOptions& options, Scheduler& scheduler, Network& network, LocalCopy& copy,
            Observer& observer);
 
   // Follows the primary of `ballot`, in place of any other. The caller has checked the ballot.
@@ -45,7 +45,7 @@ class Follower {
   bool is_voter() const { return is_voter_; }
   void set_voter(bool is_voter) { is_voter_ = is_voter; }
   uint64_t get_incarnation() const { return incarnation_; }
-  bool has_primary() const { return silence_detector_.is_waiting(); }
+  bool has_primary() const { return primary_detector_.has_primary(); }
   // Returns whether it follows no primary.
   bool is_fenced() const { return !channel_.is_open(); }
   bool is_catching_up() const;
@@ -71,7 +71,6 @@ class Follower {
     Lsn primary_lsn = 0;  // The end of its log at Lead.
     Lsn rejoin_lsn = 0;
     bool is_marking_intact = false;
-    bool is_reported_silent = false;
     bool is_hand_over_requested = false;  // By the connection.
     Bytes fragments;
     // Of the latest Append which showed that the primary hears this follower.
@@ -95,8 +94,7 @@ class Follower {
   bool handle_message(const Append& append);
   bool handle_batch(ByteView batch, const Append& append);
   bool handle_piece(ByteView piece);
-  void handle_peer_silence(bool is_silent);
-  void record_progress();
+  void handle_detector_change();
   void complete_catch_up();
   void schedule_acknowledgment(Duration delay);
   void send_acknowledgment();
@@ -115,7 +113,7 @@ class Follower {
   uint64_t session_id_ = 0;
   Session session_;
   SpareObject<Bytes> spare_fragments_{scheduler_};
-  SilenceDetector silence_detector_;
+  PrimaryDetector primary_detector_;
   Timer flush_timer_;
   Timer acknowledgment_timer_;
 };

@@ -68,7 +68,7 @@ bool FollowerLink::is_idle() const {
 
 void FollowerLink::send_heartbeat() {
   if (!channel_.is_open()) return;
-  if (channel_.get_connection().is_monitored_by_peer() && is_idle() &&
+  if (session_.is_primary_monitored && is_idle() &&
       ++session_.skipped_heartbeat_count * context_.options.heartbeat_interval <
           context_.options.follower_timeout / kIdleHeartbeatsPerFollowerTimeout) {
     return;
@@ -202,6 +202,7 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   // Also of a follower that is catching up: it can finish that from the next primary.
   progress_.is_disk_healthy = acknowledgment.is_disk_healthy;
   session_.is_log_full = acknowledgment.is_log_full;
+  session_.is_primary_monitored = acknowledgment.is_primary_monitored;
   update_reader_retention();
   update_discard_check(acknowledgment.lacks_space_for_copy);
   if (session_.phase < Phase::kReading) {

@@ -73,8 +73,8 @@ class FollowerLink {
   Lsn get_retained_lsn() const;
 
   void handle_sealed_batch(ByteView batch);
-  // Call once per heartbeat_interval. Sends few heartbeats to an idle follower whose connection
-  // monitors the primary.
+  // Call once per heartbeat_interval. Sends few heartbeats to an idle follower whose proxies
+  // monitor the primary.
   void send_heartbeat();
   void send_read_round();
   // See ReplicatedLog.
@@ -113,6 +113,7 @@ class FollowerLink {
     // From the start of a copy until the follower has reached the end of the log.
     bool follows_copy = false;
     bool is_log_full = false;  // On the follower.
+    bool is_primary_monitored = false;
     // Set while a read is in progress.
     std::optional<TimePoint> read_start_time;
     // The rate limit allows the next read from this time on.

@@ -35,7 +35,7 @@ ReplicaCore::ReplicaCore(ClusterConfig config, NodeId node_id, std::string addre
                        [this](Status error) { handle_fatal_error(std::move(error)); }),
       copy_(config_.cluster_id, node_id, compute_replica_id(address_), options_, scheduler, disk,
             *this),
-      follower_(options_, scheduler, copy_, *this),
+      follower_(options_, scheduler, network, copy_, *this),
       manager_(config_, address_, membership_, failure_log_, options_, scheduler, network, *this),
       acceptor_(config_.cluster_id,
                 [this](std::unique_ptr<Connection> connection, const Hello& hello) {

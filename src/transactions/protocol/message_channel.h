@@ -17,14 +17,8 @@ class MessageChannel final : private ConnectionHandler {
   // The channel is already closed when this runs.
   using CloseCallback = absl::AnyInvocable<void()>;
 
-  // See ConnectionHandler::handle_peer_silence.
-  using SilenceCallback = absl::AnyInvocable<void(bool is_silent)>;
-
-  MessageChannel(MessageCallback on_message, CloseCallback on_close,
-                 SilenceCallback on_silence = nullptr)
-      : on_message_(std::move(on_message)),
-        on_close_(std::move(on_close)),
-        on_silence_(std::move(on_silence)) {}
+  MessageChannel(MessageCallback on_message, CloseCallback on_close)
+      : on_message_(std::move(on_message)), on_close_(std::move(on_close)) {}
   MessageChannel(const MessageChannel&) = delete;
   MessageChannel& operator=(const MessageChannel&) = delete;
 
@@ -84,16 +78,12 @@ class MessageChannel final : private ConnectionHandler {
   void handle_partial_message(size_t /*message_bytes*/) override {
     if (on_progress_) on_progress_();
   }
-  void handle_peer_silence(bool is_silent) override {
-    if (on_silence_) on_silence_(is_silent);
-  }
   void handle_delegate_message(ByteView message) override {
     if (on_delegate_message_) on_delegate_message_(message);
   }
 
   MessageCallback on_message_;
   CloseCallback on_close_;
-  SilenceCallback on_silence_;
   absl::AnyInvocable<void()> on_progress_;
   absl::AnyInvocable<void()> on_drain_;
   absl::AnyInvocable<void(ByteView)> on_delegate_message_;

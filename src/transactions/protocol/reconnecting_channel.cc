@@ -3,6 +3,13 @@
 #include "base/errors.h"
 
 namespace minitx {
+namespace {
+
+// The proxies have this fraction of the timeout to report that the server is alive.
+constexpr int kMonitorDelayDivisor = 4;
+constexpr int kMaxBusyTimeoutFactor = 16;
+
+}  // namespace
 
 ReconnectingChannel::ReconnectingChannel(const RetryPolicy& policy, Scheduler& scheduler,
                                          Network& network, Owner& owner)
@@ -23,6 +30,7 @@ ReconnectingChannel::ReconnectingChannel(const RetryPolicy& policy, Scheduler& s
 MessageChannel& ReconnectingChannel::connect(const std::string& address) {
   state_ = ChannelState::kOpening;
   may_be_stale_ = false;
+  monitor_.reset();
   address_ = address;
   channel_.connect(network_, address_);
   return channel_;
@@ -36,6 +44,10 @@ void ReconnectingChannel::await_answer() {
 void ReconnectingChannel::run_wait_step() {
   const Duration timeout = policy_.get_timeout(timeout_count_ / address_count_);
   if (waited_time_ >= timeout) {
+    if (const Duration extension = extend_timeout(timeout); extension > 0s) {
+      waited_time_ += extension;
+      return timer_.start_after(extension, [this] { run_wait_step(); });
+    }
     ++timeout_count_;
     state_ = ChannelState::kTimedOut;
     return fail_connection(
@@ -49,13 +61,28 @@ void ReconnectingChannel::run_wait_step() {
   if (is_periodic) owner_.send_probe();
 }
 
+Duration ReconnectingChannel::extend_timeout(Duration timeout) {
+  if (monitor_ == nullptr) {
+    server_state_ = ServerState::kUnknown;
+    monitor_ =
+        network_.monitor_server(address_, [this](ServerState state) { server_state_ = state; });
+    if (monitor_ == nullptr) return 0s;
+  } else if (server_state_ != ServerState::kAlive ||
+             waited_time_ >= kMaxBusyTimeoutFactor * policy_.initial_timeout) {
+    return 0s;
+  }
+  return timeout / kMonitorDelayDivisor;
+}
+
 void ReconnectingChannel::record_answer() {
+  monitor_.reset();
   state_ = ChannelState::kAnswered;
   waited_time_ = {};
   if (policy_.probe_interval == Duration::zero()) timer_.cancel();
 }
 
 void ReconnectingChannel::fail_connection(const Status& reason) {
+  monitor_.reset();
   channel_.close();
   owner_.handle_failure(reason, std::exchange(state_, ChannelState::kBackoff));
 }
@@ -67,6 +94,7 @@ void ReconnectingChannel::schedule_retry(size_t delay_divisor) {
 
 void ReconnectingChannel::stop() {
   state_ = ChannelState::kStopped;
+  monitor_.reset();
   channel_.close();
   timer_.cancel();
 }

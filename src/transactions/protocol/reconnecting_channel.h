@@ -1,4 +1,7 @@
 // An outgoing connection with the answer timeout, the probes and the backoff of a RetryPolicy.
+//
+// A server that is only busy keeps the connection for several timeouts, since a new handshake would
+// add to its load.
 #pragma once
 
 #include "protocol/message_channel.h"
@@ -61,6 +64,8 @@ class ReconnectingChannel {
 
  private:
   void run_wait_step();
+  // Returns how much longer to wait although `timeout` has expired, or zero.
+  Duration extend_timeout(Duration timeout);
   void fail_connection(const Status& reason);
 
   const RetryPolicy policy_;
@@ -77,6 +82,9 @@ class ReconnectingChannel {
   uint32_t timeout_count_ = 0;
   // The sum of the steps since the last answer. Unlike a clock, it ignores a pause of this process.
   Duration waited_time_{};
+  // Set from the expiry of the timeout until an answer or a failure.
+  std::unique_ptr<ServerMonitor> monitor_;
+  ServerState server_state_ = ServerState::kUnknown;
   Timer timer_;  // Ends the backoff, or a step of the wait.
 };
 

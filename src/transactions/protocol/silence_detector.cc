@@ -39,12 +39,6 @@ void SilenceDetector::record_progress() {
   timer_.start_at(deadline, [this] { run_step(); });
 }
 
-void SilenceDetector::record_silence() {
-  if (!is_waiting()) return;
-  step_count_ = 0;
-  timer_.start_after(extra_timeout_, [this] { on_silence_(); });
-}
-
 void SilenceDetector::set_base_timeout(Duration timeout) {
   if (std::exchange(base_timeout_, timeout) != timeout) timeout_ = timeout;
 }

@@ -18,8 +18,6 @@ class SilenceDetector {
 
   // Starts or restarts the timeout.
   void record_progress();
-  // For a silence that another detector has found: only the extra timeout remains.
-  void record_silence();
   // A different value also discards what earlier stalls have added. Precondition: !is_waiting().
   void set_base_timeout(Duration timeout);
   // Adds `extra_timeout` to the running timeout and to the later ones, in place of the last value.

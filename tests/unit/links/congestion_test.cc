@@ -19,7 +19,6 @@ class CongestionTest : public HostTest {
         encode(StreamRequest{.credential = Credential::kCluster, .address = kServerAddress})));
     link_.send_message(encode_frame(FrameType::kData, 1, encode(Bytes("first"))));
     ASSERT_TRUE(wait_until([&] { return !server.endpoints.empty(); }));
-    ASSERT_TRUE(server.endpoints[0].connection->monitor_peer());
     link_.send_message(encode_frame(FrameType::kData, 1, encode(kStreamWindowBytes)));
     for (int count = 0; count < 25; ++count, run_for(40ms)) {
       link_.send_message(encode_frame(FrameType::kData, 1, Bytes(8 << 10, 'x')));
@@ -31,9 +30,26 @@ class CongestionTest : public HostTest {
 };
 
 TEST_F(CongestionTest, ArrivingDataIsNoSilence) {
-  RoutedProcess& server = start_hosts();
-  send_slow_transfer(server);
-  EXPECT_THAT(server.endpoints[0].silence_reports, testing::IsEmpty());
+  const auto listener = process_.listen("server:100", [this](auto connection) {
+    link_.connection = std::move(connection);
+    link_.connection->set_handler(link_);
+    link_.send_message(encode(LinkHello{.cluster_id = kClusterId}));
+  });
+  start_proxy("client");
+  std::vector<ServerState> states;
+  const auto monitor = start_client().network.monitor_server(
+      kServerAddress, [&](ServerState state) { states.push_back(state); });
+  ASSERT_TRUE(wait_until([&] { return link_.messages.size() >= 2; }));
+  LinkFrameHeader opening;
+  ASSERT_TRUE(Decoder(link_.messages[1]).read(opening));
+  link_.send_message(
+      encode_frame(FrameType::kServerState, opening.stream_id, encode(ServerState::kAlive)));
+  for (int count = 0; count < 25; ++count, run_for(40ms)) {
+    link_.send_message(encode_frame(FrameType::kData, opening.stream_id + 2, Bytes(8 << 10, 'x')));
+  }
+  EXPECT_THAT(states, testing::ElementsAre(ServerState::kAlive));
+  run_for(100ms);
+  EXPECT_EQ(states.back(), ServerState::kSilent);
 }
 
 TEST_F(CongestionTest, ReceiverOfASlowTransferAnswersWithoutAPing) {

@@ -32,7 +32,6 @@ struct Endpoint final : ConnectionHandler {
     close_reason = reason;
   }
   void handle_drain() override { ++drain_count; }
-  void handle_peer_silence(bool is_silent) override { silence_reports.push_back(is_silent); }
   bool is_closed() const { return !close_reason.ok(); }
 
   std::unique_ptr<Connection> connection;
@@ -40,14 +39,14 @@ struct Endpoint final : ConnectionHandler {
   std::vector<Bytes> messages;
   Status close_reason;
   int drain_count = 0;
-  std::vector<bool> silence_reports;
 };
 
 struct SimulatedProxy {
   SimulatedProxy(SimulatedWorld& world, const std::string& host, RelayOptions options)
       : process(world, host), relay(process, process, check_token, options) {
     listener = *process.listen(host + ":0", [this](std::unique_ptr<Connection> connection) {
-      relay.add_process(std::move(connection), TrafficClass::kClient);
+      relay.add_process(std::move(connection), TrafficClass::kClient, nullptr,
+                        [this] { return process_state; });
     });
   }
   ~SimulatedProxy() { process.kill(); }
@@ -58,6 +57,7 @@ struct SimulatedProxy {
   }
 
   SimulatedProcess process;
+  ProcessState process_state = ProcessState::kBlocked;  // Of each process of the host.
   Relay relay;
   std::unique_ptr<Listener> listener;
 };

@@ -1,36 +1,48 @@
-// The proxies' reports of a silent process or host.
+// The proxies' reports of the state of a server and its host.
 #include "unit/links/host_fixture.h"
 
 namespace minitx {
 namespace {
 
+using enum ServerState;
 using testing::Each;
 using testing::ElementsAre;
 using testing::Field;
 using testing::IsEmpty;
 
-// The server monitors the client.
+constexpr Duration kMaxHostReportDelay = 80ms;
+
+struct RecordingMonitor {
+  explicit RecordingMonitor(RoutedProcess& process)
+      : monitor(process.network.monitor_server(
+            kServerAddress, [this](ServerState state) { states.push_back(state); })) {}
+
+  std::vector<ServerState> states;
+  std::unique_ptr<ServerMonitor> monitor;
+};
+
 class MonitorTest : public HostTest {
  protected:
-  void add_monitored_stream() {
-    Endpoint& endpoint = client_.connect();
-    ASSERT_TRUE(is_echoed(endpoint));
-    ASSERT_TRUE(server_.endpoints.back().connection->monitor_peer());
-    ASSERT_TRUE(wait_until([&] { return endpoint.connection->is_monitored_by_peer(); }));
-  }
-
   void SetUp() override {
-    add_monitored_stream();
+    monitors_.emplace_back(client_);
     run_for(1s);
+    ASSERT_THAT(std::exchange(get_states(), {}), ElementsAre(kAlive));
   }
 
-  const std::vector<bool>& get_reports() { return server_.endpoints.front().silence_reports; }
+  std::vector<ServerState>& get_states() { return monitors_.front().states; }
 
   Duration measure_next_report() {
     const WorldTime start_time = world_.get_time();
-    const size_t report_count = get_reports().size();
-    EXPECT_TRUE(wait_until([&] { return get_reports().size() > report_count; }));
+    const size_t report_count = get_states().size();
+    EXPECT_TRUE(wait_until([&] { return get_states().size() > report_count; }));
     return world_.get_time() - start_time;
+  }
+
+  void pause_for(SimulatedProcess& process, Duration duration) {
+    process.pause();
+    run_for(duration);
+    process.resume();
+    run_for(1s);
   }
 
   uint64_t count_idle_messages() {
@@ -41,87 +53,110 @@ class MonitorTest : public HostTest {
 
   RoutedProcess& server_ = start_hosts();
   RoutedProcess& client_ = start_client();
-  SimulatedProcess& client_proxy_ = proxies_.at("client").process;
+  SimulatedProxy& server_proxy_ = proxies_.at("server");
+  std::deque<RecordingMonitor> monitors_;
 };
 
 TEST_F(MonitorTest, RepeatedPausesOfAHostAreEachReportedWithinTheHostTimeout) {
   for (int index = 0; index < 10; ++index) {
-    client_proxy_.pause();
-    EXPECT_LT(measure_next_report(), 105ms);
-    EXPECT_TRUE(get_reports().back());
+    server_proxy_.process.pause();
+    EXPECT_LT(measure_next_report(), kMaxHostReportDelay);
+    EXPECT_EQ(get_states().back(), kSilent);
     run_for(500ms);
-    client_proxy_.resume();
+    server_proxy_.process.resume();
     EXPECT_LT(measure_next_report(), 5ms);
-    EXPECT_FALSE(get_reports().back());
+    EXPECT_EQ(get_states().back(), kAlive);
     run_for(300ms);
   }
 }
 
-TEST_F(MonitorTest, PausedProcessIsReportedWithinTheProcessTimeout) {
-  client_.process.pause();
+TEST_F(MonitorTest, BlockedProcessIsReportedWithinTheProcessTimeout) {
+  server_.process.pause();
   const Duration delay = measure_next_report();
   EXPECT_GT(delay, 140ms);
   EXPECT_LT(delay, 205ms);
-  client_.process.resume();
+  server_.process.resume();
   run_for(1s);
-  EXPECT_THAT(get_reports(), ElementsAre(true, false));
+  EXPECT_THAT(get_states(), ElementsAre(kSilent, kAlive));
+}
+
+TEST_F(MonitorTest, RunnableProcessIsNotSilent) {
+  server_proxy_.process_state = ProcessState::kRunnable;
+  server_.process.pause();
+  run_for(5s);
+  EXPECT_THAT(get_states(), IsEmpty());
+  server_proxy_.process_state = ProcessState::kBlocked;
+  EXPECT_LT(measure_next_report(), 205ms);
+}
+
+TEST_F(MonitorTest, ExitIsReportedBeforeTheConnectionCloses) {
+  server_.process.pause();
+  server_proxy_.process_state = ProcessState::kExiting;
+  EXPECT_LT(measure_next_report(), 12ms);
+  run_for(1s);
+  server_.process.kill();
+  run_for(1s);
+  EXPECT_THAT(get_states(), ElementsAre(kExiting, kUnknown));
 }
 
 TEST_F(MonitorTest, CutInEitherDirectionIsReported) {
   for (const auto& [source, target] : {std::pair("client", "server"), {"server", "client"}}) {
     world_.get_network().block_link(source, target);
-    EXPECT_LT(measure_next_report(), 105ms);
+    EXPECT_LT(measure_next_report(), kMaxHostReportDelay);
     run_for(300ms);
     world_.get_network().heal_partitions();
     run_for(1s);
   }
-  EXPECT_THAT(get_reports(), ElementsAre(true, false, true, false));
+  EXPECT_THAT(get_states(), ElementsAre(kSilent, kAlive, kSilent, kAlive));
 }
 
 TEST_F(MonitorTest, ReturnOfTheProxyDoesNotHideItsPausedProcess) {
-  client_.process.pause();
+  server_.process.pause();
   run_for(300ms);
-  client_proxy_.pause();
-  run_for(300ms);
-  client_proxy_.resume();
-  run_for(300ms);
-  EXPECT_THAT(get_reports(), ElementsAre(true, true, true));
+  pause_for(server_proxy_.process, 300ms);
+  EXPECT_THAT(get_states(), ElementsAre(kSilent));
 }
 
 TEST_F(MonitorTest, PauseOfTheMonitoringProxyIsNoSilence) {
-  proxies_.at("server").process.pause();
-  run_for(500ms);
-  proxies_.at("server").process.resume();
-  run_for(1s);
-  EXPECT_THAT(get_reports(), IsEmpty());
+  pause_for(proxies_.at("client").process, 500ms);
+  EXPECT_THAT(get_states(), IsEmpty());
 }
 
 TEST_F(MonitorTest, GrowingStallsAreNoSilence) {
-  for (const Duration stall : {62ms, 150ms, 350ms}) {
-    client_proxy_.pause();
-    run_for(stall);
-    client_proxy_.resume();
-    run_for(1s);
-  }
-  EXPECT_THAT(get_reports(), IsEmpty());
+  for (const Duration stall : {47ms, 110ms, 260ms}) pause_for(server_proxy_.process, stall);
+  EXPECT_THAT(get_states(), IsEmpty());
 }
 
-TEST_F(MonitorTest, StreamsShareThePingsAndEachGetsTheReport) {
+TEST_F(MonitorTest, MonitorsShareThePingsAndEachGetsTheReport) {
   const uint64_t message_count = count_idle_messages();
-  for (int index = 0; index < 20; ++index) add_monitored_stream();
+  monitors_.clear();
+  for (int index = 0; index < 20; ++index) monitors_.emplace_back(client_);
+  run_for(1s);
   EXPECT_LT(count_idle_messages(), message_count + 20);
-  client_proxy_.pause();
-  run_for(105ms);
-  EXPECT_THAT(server_.endpoints, Each(Field(&Endpoint::silence_reports, ElementsAre(true))));
-  client_proxy_.resume();
-  server_.endpoints.clear();
+  server_proxy_.process.pause();
+  run_for(kMaxHostReportDelay);
+  EXPECT_THAT(monitors_, Each(Field(&RecordingMonitor::states, ElementsAre(kAlive, kSilent))));
+  server_proxy_.process.resume();
+  monitors_.clear();
   run_for(3s);
   EXPECT_EQ(count_idle_messages(), 0);
 }
 
-TEST_F(MonitorTest, DirectConnectionIsNotMonitored) {
-  ASSERT_TRUE(is_echoed(start_client("host_without_proxy").connect()));
-  EXPECT_FALSE(server_.endpoints.back().connection->monitor_peer());
+TEST_F(MonitorTest, HostWithoutAProxyGetsNoReport) {
+  const RecordingMonitor& monitor = monitors_.emplace_back(start_client("host_without_proxy"));
+  pause_for(server_.process, 1s);
+  EXPECT_THAT(monitor.states, IsEmpty());
+}
+
+TEST_F(MonitorTest, MonitorsResumeAfterARestartOfTheProxyAlsoWithinTheHost) {
+  const RecordingMonitor& local_monitor = monitors_.emplace_back(start_server("server:2"));
+  run_for(1s);
+  proxies_.erase("server");
+  relay_options_.min_local_client_count = 100;
+  start_proxy("server");
+  run_for(30s);
+  EXPECT_THAT(get_states(), ElementsAre(kUnknown, kAlive));
+  EXPECT_THAT(local_monitor.states, ElementsAre(kAlive, kUnknown, kAlive));
 }
 
 }  // namespace

@@ -60,15 +60,5 @@ TEST_F(SilenceDetectorTest, OwnPauseIsNeitherASilenceNorAStall) {
   EXPECT_EQ(measure_timeout(), 2);
 }
 
-TEST_F(SilenceDetectorTest, ReportedSilenceLeavesOnlyTheExtraTimeout) {
-  detector_.set_extra_timeout(50ms);
-  detector_.record_progress();
-  detector_.record_silence();
-  world_.run_for(45ms);
-  EXPECT_TRUE(detector_.is_waiting());
-  world_.run_for(10ms);
-  EXPECT_FALSE(detector_.is_waiting());
-}
-
 }  // namespace
 }  // namespace minitx
