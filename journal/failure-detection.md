@@ -48,3 +48,24 @@ had a second election. Such stalls also raise the timeout. Repeat this on an idl
 - A pair of hosts exchanges 40 pings and 40 pongs a second in each direction that has a primary. That is less than before only from about three replicas per pair.
 - Clients, other primaries and the managers keep their own timers (`NodeLink`, `ManagerPeers`). They could use `monitor_peer`, once outgoing connections support it.
   A direct connection would need pings in its framing before the replication heartbeat could go entirely.
+
+## Second design: monitor streams and process states
+
+This replaces `monitor_peer` and its frames. [proxy.md](../docs/proxy.md#failure-detection) has the result. Two measurements led to it:
+
+- A killed primary of 1 GiB added 94 ms (66 to 136 in five trials), because the kernel closes its sockets only after it has unmapped its memory.
+- 1,000 nodes with three managers and TLS on 8 cores did not serve within 100 s, amid 30 manager elections. With one manager and no TLS they took 36 s and 1,004 elections.
+
+| Option | Verdict |
+|---|---|
+| A helper process that shares the address space, so that the sockets close first | Not built. The OOM killer and systemd kill both processes. |
+| A robust futex in the rings | Not built. It shows an exit, but neither a core dump nor a runnable process. |
+| The proxy samples `/proc/PID/task/PID/stat` | Chosen. One read tells exiting, runnable and blocked apart. The read briefly holds the address space, so a proxy could rarely be the one that unmaps it. |
+| Reports on the replication stream | Replaced by a stream of their own, which also covers direct connections, servers of one host and managers. Progress of the replication can then refute a report. |
+
+Still open:
+
+- The start of 1,000 nodes (`measure_cluster_start`) is not shown to work. One run of this design had 2 manager elections and 1,439 node elections, and no node served.
+  The managers used under 12 s of CPU time each, and another cluster on the same disk stopped too, so the disk had probably stalled.
+- The announcements of large requests remain, because a cluster without proxies has nothing else that tells a busy primary from a stopped one.
+- Needless failovers with the host timeout of 75 ms were not counted under full load.
