@@ -63,6 +63,14 @@ This replaces `monitor_peer` and its frames. [proxy.md](../docs/proxy.md#failure
 | The proxy samples `/proc/PID/task/PID/stat` | Chosen. One read tells exiting, runnable and blocked apart. The read briefly holds the address space, so a proxy could rarely be the one that unmaps it. |
 | Reports on the replication stream | Replaced by a stream of their own, which also covers direct connections, servers of one host and managers. Progress of the replication can then refute a report. |
 
+`measure_failover.py --trials 5`, two nodes of 1 GiB, one run of each version on a busy machine. Added milliseconds, as the median and the range:
+
+| Fault | Before | Now | The change that gains it |
+|---|---|---|---|
+| Primary killed | 94 (66 to 136) | 1 (-2 to 6); the gap is 10 to 14 | The samples of `/proc` |
+| Host paused | 99 (91 to 102) | 69 (41 to 71) | A host timeout of 75 ms in place of 100 |
+| Host cut off | 100 (90 to 102) | 76 (63 to 79) | The same |
+
 Still open:
 
 - The start of 1,000 nodes (`measure_cluster_start`) is not shown to work. One run of this design had 2 manager elections and 1,439 node elections, and no node served.
