@@ -9,8 +9,10 @@
  * that began after a later one served. Each NO_* macro removes one rule, and must make an assertion
  * fail. A majority confirms each read, so the model has no clock.
  *
- * CLIENT_CHECK adds a read for which the client checks a follower's ballot. REPLACE, which requires
- * it, lets a follower be replaced while its process runs on and learns nothing more.
+ * CLIENT_CHECK adds a read for which the client's proxy asks a follower's host for its ballot tag,
+ * which is the pair of incarnation and ballot. With it, REPLACE lets a replica be replaced, by an
+ * empty one or by a learner, while its process runs on and learns nothing more. MULTI_NODE requires
+ * what S6 needs of a read on several nodes, and must fail.
  */
 
 #ifndef MAX_BALLOT
@@ -43,6 +45,7 @@ typedef Replica {
   bool has_stale_read; /* Of a primary: an unanswered read began after a later primary served. */
 #ifdef CLIENT_CHECK
   byte incarnation;
+  byte published_ballot;
   byte voter_incarnations[3]; /* Of a primary: 0 unless it counts the follower as a voter. */
 #endif
 }
@@ -51,16 +54,17 @@ typedef Replica {
 typedef StaleRead {
   byte ballot; /* 0 until the read begins. */
   byte follower_id;
-  byte incarnation; /* The Prepare names it, and the client has a connection to it. */
+  byte incarnation; /* Of the voter set that the Prepare names. */
   bool has_primary_reply;
   bool has_follower_reply;
 }
 
-/* The process of a replaced follower that was a voter. */
-typedef ReplacedFollower {
+/* The process of a replaced replica that was a voter. */
+typedef ReplacedReplica {
   byte replica_id;
   byte incarnation; /* 0 until the replacement. */
   byte ballot;
+  byte voter_incarnations[3]; /* Only of a primary that served. */
 }
 
 /* A fenced replica's answer for the manager's open ballot. */
@@ -83,7 +87,9 @@ byte restart_count;
 byte disk_loss_count;
 #ifdef CLIENT_CHECK
 StaleRead read;
-ReplacedFollower replaced;
+ReplacedReplica replaced;
+/* By replica: the ballot in the tag of its first incarnation, if that has outlived the process. */
+byte dead_ballots[3];
 #endif
 hidden byte i;
 
@@ -122,22 +128,23 @@ hidden byte i;
 #define checked replicas[read.follower_id]
 
 #ifdef NO_INCARNATION
-#define COUNTS_CHECKED_FOLLOWER (self.voter_incarnations[read.follower_id] != 0)
+#define COUNTS_CHECKED_FOLLOWER(server) (server.voter_incarnations[read.follower_id] != 0)
 #else
-#define COUNTS_CHECKED_FOLLOWER (self.voter_incarnations[read.follower_id] == read.incarnation)
+#define COUNTS_CHECKED_FOLLOWER(server) \
+  (server.voter_incarnations[read.follower_id] == read.incarnation)
 #endif
 
-#ifdef NO_VOTER_CHECK
-#define MAY_ANSWER true
-#else
-#define MAY_ANSWER (checked.is_voter && !checked.is_primary)
-#endif
-
-/* Until it learns a ballot, a restarted replica has its stored one, which may be any old one. */
 #ifdef NO_BALLOT_COMPARISON
 #define HAS_READ_BALLOT true
 #else
-#define HAS_READ_BALLOT (checked.ballot == read.ballot || checked.ballot == 0)
+#define HAS_READ_BALLOT (checked.published_ballot == read.ballot)
+#endif
+
+/* Read locks count only if the ballot is current when they are taken, whenever the read began. */
+#ifdef MULTI_NODE
+#define MAX_READ_BALLOT serving_ballot
+#else
+#define MAX_READ_BALLOT (serving_ballot - 1)
 #endif
 
 #define IS_ON_MAJORITY(count) \
@@ -160,6 +167,9 @@ inline adopt_ballot(new_ballot) {
   for (i : 0 .. 2) { self.acknowledged_length[i] = 0 }
 #ifdef CLIENT_CHECK
   for (i : 0 .. 2) { self.voter_incarnations[i] = 0 }
+#ifndef NO_TAG_BEFORE_PROMISE
+  self.published_ballot = new_ballot;
+#endif
 #endif
   skip
 }
@@ -193,6 +203,9 @@ inline persist_records(count) {
 
 inline restart() {
   restart_count++;
+#ifdef NO_TAG_WITHDRAWAL
+  dead_ballots[id] = (self.incarnation == 1 -> self.published_ballot : dead_ballots[id]);
+#endif
   truncate_log(self.synced_length);
   /* The stored ballot is only a hint, so the model forgets it. */
   adopt_ballot(0);
@@ -211,6 +224,18 @@ inline lose_disk() {
   self.is_intact = false;
   restart()
 }
+
+#ifdef REPLACE
+inline keep_replaced_process() {
+  replaced.replica_id = id;
+  replaced.incarnation = self.incarnation;
+  replaced.ballot = self.published_ballot;
+  for (i : 0 .. 2) {
+    replaced.voter_incarnations[i] = (self.is_serving -> self.voter_incarnations[i] : 0)
+  }
+  skip
+}
+#endif
 
 /* The steps between replica `id` and the primary `primary_id`. */
 inline follow(primary_id) {
@@ -248,6 +273,19 @@ inline follow(primary_id) {
 #endif
        primary.acknowledged_length[id] = self.synced_length
      }
+#ifdef REPLACE
+  :: d_step { /* A learner with the same log replaces the follower, and is a voter at once. */
+       FOLLOWS(primary_id) && self.is_voter && primary.ballot == manager_ballot &&
+           restart_count < MAX_RESTARTS && replaced.incarnation == 0 ->
+       restart_count++;
+       keep_replaced_process();
+       self.incarnation++;
+#ifndef NO_PAIRING
+       /* The primary has paired the two, and named neither in its voter set since. */
+       primary.voter_incarnations[id] = 0
+#endif
+     }
+#endif
   fi
 }
 
@@ -312,23 +350,25 @@ end:
      }
 #ifdef CLIENT_CHECK
   :: d_step { /* The primary answers the client's read without a confirmation. */
-       self.is_serving && self.ballot == read.ballot && COUNTS_CHECKED_FOLLOWER ->
+       self.is_serving && self.ballot == read.ballot && COUNTS_CHECKED_FOLLOWER(self) &&
+           serving_ballot > read.ballot ->
        read.has_primary_reply = true
      }
 #endif
 #ifdef REPLACE
   :: d_step { /* The new process starts empty. A primary connects to it in place of the old one. */
        restart_count < MAX_RESTARTS && disk_loss_count < MAX_DISK_LOSSES && self.is_voter &&
-           !self.is_primary ->
-       replaced.replica_id = id;
-       replaced.incarnation = self.incarnation;
-       replaced.ballot = self.ballot;
+           replaced.incarnation == 0 ->
+       keep_replaced_process();
        lose_disk()
      }
   :: d_step { /* The old process confirms the reads of a primary that is still connected to it. */
        self.ballot == replaced.ballot && replaced.incarnation != 0 &&
            self.voter_incarnations[replaced.replica_id] == replaced.incarnation ->
-       assert(!self.has_stale_read)
+#ifndef NO_PAIRING
+       assert(!self.has_stale_read);
+#endif
+       skip
      }
 #endif
   :: d_step { restart_count < MAX_RESTARTS -> restart() }
@@ -376,11 +416,12 @@ proctype run_client() {
   byte id;
 end_idle:
   atomic {
-    serving_ballot > 1;
-    select(ballot : 1 .. serving_ballot - 1);
+    MAX_READ_BALLOT > 0;
+    select(ballot : 1 .. MAX_READ_BALLOT);
     select(id : 0 .. 2);
     if
     :: begin_read(ballot, id, replicas[id].incarnation)
+    :: begin_read(ballot, id, 1)
     :: replaced.incarnation != 0 -> begin_read(ballot, replaced.replica_id, replaced.incarnation)
     fi;
     ballot = 0;
@@ -389,8 +430,16 @@ end_idle:
 end:
   do
   :: d_step {
-       checked.incarnation == read.incarnation && MAY_ANSWER && HAS_READ_BALLOT ->
+       checked.incarnation == read.incarnation && HAS_READ_BALLOT ->
        read.has_follower_reply = true
+     }
+  :: d_step {
+       read.incarnation == 1 && dead_ballots[read.follower_id] == read.ballot ->
+       read.has_follower_reply = true
+     }
+  :: d_step { /* A replaced primary answers. */
+       replaced.ballot == read.ballot && COUNTS_CHECKED_FOLLOWER(replaced) ->
+       read.has_primary_reply = true
      }
   :: d_step {
        replaced.replica_id == read.follower_id && replaced.incarnation == read.incarnation &&
@@ -411,6 +460,7 @@ init {
         replicas[i].has_current_ballot = true;
 #ifdef CLIENT_CHECK
         replicas[i].incarnation = 1;
+        replicas[i].published_ballot = 1;
 #endif
         replicas[i].is_voter = true;
         replicas[i].is_intact = true

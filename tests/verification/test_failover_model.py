@@ -14,12 +14,17 @@ MUTANTS = [
     "NO_READ_CONFIRMATION",
     "CLIENT_CHECK NO_BALLOT_COMPARISON",
     "CLIENT_CHECK NO_FRESH_REQUEST",
-    "CLIENT_CHECK NO_INCARNATION NO_VOTER_CHECK",
+    "CLIENT_CHECK NO_TAG_BEFORE_PROMISE",
+    "CLIENT_CHECK MULTI_NODE",
+    "CLIENT_CHECK REPLACE MAX_RESTARTS=2 MAX_WRITES=0 NO_TAG_WITHDRAWAL",
+    "CLIENT_CHECK REPLACE NO_PAIRING",
     "CLIENT_CHECK REPLACE NO_INCARNATION",
 ]
 
 
-@pytest.mark.parametrize("macros", ["", "CLIENT_CHECK REPLACE"])
+@pytest.mark.parametrize(
+    "macros", ["", "CLIENT_CHECK REPLACE", "CLIENT_CHECK REPLACE MAX_RESTARTS=2 MAX_WRITES=0"]
+)
 def test_every_reachable_state_is_safe(macros):
     result = check_model("failover.pml", macros)
     assert result.returncode == 0, result.stdout + result.stderr
