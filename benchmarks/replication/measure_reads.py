@@ -1,4 +1,4 @@
-"""Measures the CPU time and the messages per read, with and without client_confirms_reads.
+"""Measures the CPU time and the messages per read, with and without a proxy that confirms it.
 
 Usage: PYTHONPATH=python python3 benchmarks/replication/measure_reads.py
 """
@@ -44,7 +44,7 @@ def measure_reads(directory: str, setting: str, arguments: argparse.Namespace) -
     cluster_file = Path(directory, "cluster.toml")
     run_minitx("up", "--dir", directory, "--nodes", 1, "--replicas", 3)
     run_minitx("down", "--dir", directory)
-    table = f"\n[settings]\nclient_confirms_reads = {setting}\n"
+    table = f"\n[settings]\nuse_proxy = {setting}\n"
     cluster_file.write_text(cluster_file.read_text().replace("\n[settings]\n", table))
     run_minitx("up", "--dir", directory)
     with multiprocessing.Pool(arguments.clients) as pool:
@@ -60,7 +60,7 @@ def measure_reads(directory: str, setting: str, arguments: argparse.Namespace) -
     totals["client_cpu_us"] = int(1e6 * sum(cpu_seconds for cpu_seconds, _ in results))
     keys = ["sent_append_count", "sent_acknowledgment_count", "wake_ups", "cpu_us", "client_cpu_us"]
     print(
-        f"client_confirms_reads={setting} p50_us={1e6 * statistics.median(latencies):.0f};",
+        f"use_proxy={setting} p50_us={1e6 * statistics.median(latencies):.0f};",
         "per read:",
         *(f"{key}={totals[key] / len(latencies):.2f}" for key in keys),
         flush=True,

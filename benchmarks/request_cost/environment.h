@@ -140,7 +140,6 @@ class PipelinedLog final : public ReplicatedLog {
   uint64_t get_backlog_limit() const override { return UINT64_MAX; }
   ReadTicket register_read() override { return confirmed_ticket_ + 1; }
   bool is_read_confirmed(ReadTicket ticket) override { return ticket <= confirmed_ticket_; }
-  bool forms_majority_with(std::span<const uint64_t>) const override { return false; }
   bool has_quorum() const override { return true; }
   Status get_write_status() const override { return {}; }
 

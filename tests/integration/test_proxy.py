@@ -121,6 +121,25 @@ def test_failover_keeps_clients_on_the_proxy(tls_cluster, signal_number):
         assert count_tcp_sockets() <= initial_socket_count
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_proxy_confirms_reads_before_and_after_a_failover(start_cluster, signal_number):
+    cluster = start_cluster(node_count=1, replica_count=3)
+    write, read = minitx.Minitransaction(), minitx.Minitransaction()
+    write.write(0, 0, b"data")
+    read.read(0, 0, 4)
+    with minitx.connect(cluster.cluster_file) as client, client.create_session() as session:
+        def is_read_confirmed_by_proxy():
+            assert session.execute(read).reads == [b"data"]
+            return cluster.get_primary(0)["statistics"]["proxy_confirmed_read_count"] > 0
+
+        assert session.execute(write).committed
+        wait_until(is_read_confirmed_by_proxy, "a read that the proxy confirms")
+        old_pid = cluster.get_primary(0)["pid"]
+        os.kill(old_pid, signal_number)
+        wait_until(lambda: cluster.get_primary(0)["pid"] != old_pid, "a new primary")
+        wait_until(is_read_confirmed_by_proxy, "such a read on the new primary")
+
+
 def test_killed_clients_leave_no_locks(start_cluster):
     cluster = start_cluster(replica_count=1)
     with run_proxy(cluster):

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxQueuedBytes = size_t{128} << 10;
 // Pings and pongs wait behind data, so this much received data counts as both.
 constexpr size_t kBytesPerImplicitPing = size_t{8} << 10;
+constexpr size_t kMaxDeferredFrameCount = 64;
 constexpr size_t kFrameHeaderSize = sizeof(FrameType) + sizeof(StreamId);
 
 }  // namespace
@@ -50,10 +51,15 @@ void Link::send_frame(LinkFrameHeader header, ByteView payload) {
     pending_frames_.emplace_back(header, payload);
     return;
   }
+  if (!deferred_sequences_.empty()) append_deferred_frames();
   char* output = connection_->append_message(kFrameHeaderSize + payload.size());
   encode_to(output, header);
   payload.copy(output + kFrameHeaderSize, payload.size());
-  if (header.type == FrameType::kPong || std::exchange(awaits_frame_, true)) return;
+  if (header.type != FrameType::kPong) record_sent_frame();
+}
+
+void Link::record_sent_frame() {
+  if (std::exchange(awaits_frame_, true)) return;
   if (timeouts_ && !silence_timer_.is_pending()) {
     silence_timer_.start_after(timeouts_->ping_interval, [this] { check_silence(); });
   }
@@ -99,12 +105,55 @@ void Link::send_server_state(LinkStream& stream, ServerState state) {
   send_frame({FrameType::kServerState, stream.id_}, encode(state));
 }
 
-void Link::open_stream(LinkStream& stream, const StreamRequest& request) {
+StreamId Link::generate_stream_id() {
   do {
     last_opened_id_ += 2;
   } while (last_opened_id_ == 0 || streams_.contains(last_opened_id_));
-  add_stream(stream, last_opened_id_, request.traffic_class);
+  return last_opened_id_;
+}
+
+void Link::open_stream(LinkStream& stream, const StreamRequest& request) {
+  add_stream(stream, generate_stream_id(), request.traffic_class);
   send_frame({FrameType::kOpen, stream.id_}, encode(request));
+}
+
+void Link::open_check(LinkStream& stream, const CheckRequest& request) {
+  add_stream(stream, generate_stream_id(), TrafficClass::kClient);
+  send_frame({FrameType::kOpenCheck, stream.id_}, encode(request));
+}
+
+void Link::append_sequence_frame(StreamId stream_id, uint64_t sequence) {
+  encode_to(connection_->append_message(kFrameHeaderSize + sizeof(sequence)),
+            LinkFrameHeader{FrameType::kData, stream_id}, sequence);
+}
+
+void Link::send_sequence(LinkStream& stream, uint64_t sequence) {
+  append_sequence_frame(stream.id_, sequence);
+  record_sent_frame();
+}
+
+void Link::send_sequence_with_next_frame(LinkStream& stream, uint64_t sequence) {
+  if (!deferred_sequences_.empty() && deferred_sequences_.back().first == stream.id_) {
+    deferred_sequences_.pop_back();
+  }
+  deferred_sequences_.emplace_back(stream.id_, sequence);
+  if (deferred_sequences_.size() == kMaxDeferredFrameCount) append_deferred_frames();
+}
+
+void Link::append_deferred_frames() {
+  for (const auto& [stream_id, sequence] : deferred_sequences_) {
+    append_sequence_frame(stream_id, sequence);
+  }
+  deferred_sequences_.resize(0);  // Unlike clear, this keeps the capacity.
+}
+
+void Link::send_tag_request(const std::vector<BallotTag>& tags) {
+  send_frame({FrameType::kTagRequest}, encode(tags));
+}
+
+std::optional<uint32_t> Link::get_data_frame_count(StreamId stream_id) const {
+  const auto entry = streams_.find(stream_id);
+  return entry == streams_.end() ? std::nullopt : std::optional(entry->second->data_frame_count_);
 }
 
 void Link::accept_stream(LinkStream& stream, StreamId stream_id, TrafficClass traffic_class) {
@@ -157,6 +206,7 @@ bool Link::has_capacity() {
 
 bool Link::try_send_data(LinkStream& stream, ByteView payload) {
   if (!may_send_now()) return false;
+  ++stream.data_frame_count_;
   send_frame({FrameType::kData, stream.id_}, payload);
   return true;
 }
@@ -171,6 +221,7 @@ void Link::send_output(LinkStream& stream) {
 bool Link::send_data_frame(LinkStream& stream) {
   const ByteView payload = stream.peek_output().substr(0, kMaxFramePayloadBytes);
   if (payload.empty()) return false;
+  ++stream.data_frame_count_;
   send_frame({FrameType::kData, stream.id_}, payload);
   stream.consume_output(payload.size());
   return true;
@@ -250,6 +301,8 @@ bool Link::dispatch_frame(LinkFrameHeader header, ByteView payload) {
       return stream == nullptr || stream->handle_data(payload);
     case FrameType::kOpen:
       return stream == nullptr && handle_open_frame(header.stream_id, payload);
+    case FrameType::kOpenCheck:
+      return stream == nullptr && handle_check_frame(header.stream_id, payload);
     case FrameType::kCredit: {
       const std::optional<uint32_t> credit_bytes = decode<uint32_t>(payload);
       return credit_bytes && (stream == nullptr || stream->handle_credit(*credit_bytes));
@@ -281,6 +334,8 @@ bool Link::dispatch_frame(LinkFrameHeader header, ByteView payload) {
       return true;
     case FrameType::kListen:
     case FrameType::kRoute:
+    case FrameType::kTagRequest:
+    case FrameType::kTagReply:
     case FrameType::kLoad:
     case FrameType::kDelegateFactory:
       return handle_announcement(header.type, payload);
@@ -294,6 +349,15 @@ bool Link::handle_open_frame(StreamId stream_id, ByteView payload) {
          request->credential <= Credential::kCluster &&
          request->traffic_class <= TrafficClass::kServer && request->kind <= StreamKind::kMonitor &&
          handle_open(stream_id, *request);
+}
+
+bool Link::handle_check_frame(StreamId stream_id, ByteView payload) {
+  const std::optional<CheckRequest> request = decode<CheckRequest>(payload);
+  return request && stream_id != 0 && stream_id % 2 != last_opened_id_ % 2 &&
+         request->quorum.required_count > 0 &&
+         request->quorum.required_count <= request->quorum.voters.size() &&
+         request->quorum.voters.size() < kMaxReplicaCount &&
+         handle_check_request(stream_id, *request);
 }
 
 void Link::handle_close(const Status& reason) {

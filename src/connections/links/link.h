@@ -7,6 +7,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <deque>
@@ -33,6 +34,7 @@ class LinkStream {
 
   // Null before the stream is opened or accepted, and after it has closed.
   Link* get_link() const { return link_; }
+  StreamId get_stream_id() const { return id_; }
 
  private:
   friend class Link;
@@ -52,6 +54,7 @@ class LinkStream {
 
   Link* link_ = nullptr;
   StreamId id_ = 0;
+  uint32_t data_frame_count_ = 0;  // Sent on this link.
   TrafficClass traffic_class_ = TrafficClass::kClient;
   bool is_waiting_ = false;                             // For its share of the link.
   ServerState reported_state_ = ServerState::kUnknown;  // Of the hops behind the peer.
@@ -94,12 +97,25 @@ class Link : private ConnectionHandler {
   void send_delegate_frame(LinkStream& stream, ByteView message);
   void close_stream(LinkStream& stream, const Status& reason);
 
+  // These serve quorum checks, whose streams have no flow control.
+  void open_check(LinkStream& stream, const CheckRequest& request);
+  void send_sequence(LinkStream& stream, uint64_t sequence);
+  // The frame directly precedes the next one of any stream, so it causes no wake-up of its own.
+  void send_sequence_with_next_frame(LinkStream& stream, uint64_t sequence);
+  void send_tag_request(const std::vector<BallotTag>& tags);
+  // Counts the data frames that this side has sent. Returns std::nullopt for an unknown stream.
+  std::optional<uint32_t> get_data_frame_count(StreamId stream_id) const;
+
  protected:
   // An error fails the link.
   virtual Status check_hello(const LinkHello& /*hello*/) { return {}; }
   virtual void handle_establishment() {}
   // Must call accept_stream or refuse_stream, or return false, which fails the link.
   virtual bool handle_open(StreamId stream_id, const StreamRequest& request) = 0;
+  // Likewise.
+  virtual bool handle_check_request(StreamId /*stream_id*/, const CheckRequest& /*request*/) {
+    return false;
+  }
   // For kListen and the later types. False fails the link.
   virtual bool handle_announcement(FrameType /*type*/, ByteView /*payload*/) { return false; }
   // The last call, after the streams have ended. Must destroy the link.
@@ -131,6 +147,11 @@ class Link : private ConnectionHandler {
   void record_received_data(size_t size);
   bool dispatch_frame(LinkFrameHeader header, ByteView payload);
   bool handle_open_frame(StreamId stream_id, ByteView payload);
+  StreamId generate_stream_id();
+  bool handle_check_frame(StreamId stream_id, ByteView payload);
+  void append_sequence_frame(StreamId stream_id, uint64_t sequence);
+  void append_deferred_frames();
+  void record_sent_frame();
   void add_stream(LinkStream& stream, StreamId stream_id, TrafficClass traffic_class);
   void remove_stream(LinkStream& stream);
   bool has_capacity();
@@ -146,6 +167,7 @@ class Link : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   absl::flat_hash_map<StreamId, LinkStream*> streams_;
   size_t waiting_count_ = 0;
+  absl::InlinedVector<std::pair<StreamId, uint64_t>, 1> deferred_sequences_;
   bool is_established_ = false;
   bool awaits_frame_ = false;  // Has sent a frame since it last received one.
   uint32_t silent_interval_count_ = 0;

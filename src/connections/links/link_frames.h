@@ -37,12 +37,16 @@ enum class FrameType : uint8_t {
   kClose,        // A CloseReason.
   kServerState,  // A ServerState, toward the opener of a stream of StreamKind::kMonitor.
   kDelegate,     // A message to or from the stream's StreamDelegate.
+  // A CheckRequest. Opens a stream from a client that ends in its proxy; see QuorumCheckStream.
+  kOpenCheck,
   // The remaining frames have stream id 0.
   kPing,
   kPong,
-  kListen,  // From a server to its proxy: an address whose streams it accepts.
-  kRoute,   // From a process to its proxy: an address to which it may open a stream later.
-  kLoad,    // From a proxy to its servers, a bool: whether many local clients keep it busy.
+  kListen,      // From a server to its proxy: an address whose streams it accepts.
+  kRoute,       // From a process to its proxy: an address to which it may open a stream later.
+  kTagRequest,  // Between proxies: a sequence of BallotTags. Answered once, in order.
+  kTagReply,    // Those of the tags that the host's servers published after the request arrived.
+  kLoad,        // From a proxy to its servers, a bool: whether many local clients keep it busy.
   kDelegateFactory,  // From a server to its proxy: a message for the StreamDelegateFactory.
 };
 
@@ -69,6 +73,14 @@ struct StreamRequest {
   ByteView address;
   MINITX_FIELDS(credential, traffic_class, kind, address)
 };
+
+struct CheckRequest {
+  StreamId companion_id = 0;  // The stream to the primary, or 0 if that connection is direct.
+  Quorum quorum;
+  MINITX_FIELDS(companion_id, quorum)
+};
+
+inline constexpr size_t kMaxRequestedTagCount = 256;
 
 // The code of a close which guarantees that no server has seen the stream, because the proxies have
 // no route to its address. The opener may send the same bytes on a direct connection.

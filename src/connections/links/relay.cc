@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "config/address.h"
+#include "links/relayed_check.h"
 
 namespace minitx {
 
@@ -69,7 +70,7 @@ class Relay::ProcessLink final : public RelayLink {
     Link* target = relay_.find_server(request.address);
     const bool is_last_hop = target != nullptr;
     if (!is_last_hop) {
-      target = relay_.connect_to_host(request.address);
+      target = find_host_link(request.address);
     } else if (is_client_ && request.kind != StreamKind::kMonitor &&
                relay_.client_count_ < relay_.options_.min_local_client_count) {
       target = nullptr;
@@ -77,6 +78,9 @@ class Relay::ProcessLink final : public RelayLink {
     route_stream(stream_id, request, credential_, target, is_last_hop);
     return true;
   }
+
+  Link* find_host_link(std::string_view address);
+  bool handle_check_request(StreamId stream_id, const CheckRequest& request) override;
 
   bool handle_announcement(FrameType type, ByteView payload) override {
     if (type == FrameType::kRoute) {
@@ -89,6 +93,7 @@ class Relay::ProcessLink final : public RelayLink {
       return true;
     }
     if (type != FrameType::kListen || !split_address(payload).ok()) return false;
+    if (addresses_.empty()) relay_.server_tags_.add_server(get_connection());
     relay_.add_server(*this, addresses_.emplace_back(payload));
     return true;
   }
@@ -99,6 +104,7 @@ class Relay::ProcessLink final : public RelayLink {
       const auto entry = relay_.servers_.find(address);
       if (entry != relay_.servers_.end() && entry->second == this) relay_.servers_.erase(entry);
     }
+    if (!addresses_.empty()) relay_.server_tags_.remove_server(get_connection());
     relay_.client_count_ -= is_client_;
     std::erase(relay_.process_links_, this);
     if (on_close_) on_close_();
@@ -119,8 +125,15 @@ class Relay::OutgoingHostLink final : public RelayLink {
     set_connection(relay.network_.connect(join_address(host_, relay.options_.port), get_handler()),
                    relay.options_.cluster_id);
   }
+  ~OutgoingHostLink() override { tag_query_->detach_link(); }
+
+  const std::shared_ptr<TagQuery>& get_tag_query() const { return tag_query_; }
 
  private:
+  bool handle_announcement(FrameType type, ByteView payload) override {
+    return type == FrameType::kTagReply && tag_query_->handle_reply(payload);
+  }
+
   void handle_establishment() override {
     spdlog::info("opened a link: host={}", host_);
     relay_.hosts_.at(host_).is_silent = false;
@@ -143,7 +156,28 @@ class Relay::OutgoingHostLink final : public RelayLink {
   }
 
   const std::string host_;
+  const std::shared_ptr<TagQuery> tag_query_ = std::make_shared<TagQuery>(relay_.scheduler_, *this);
 };
+
+Link* Relay::ProcessLink::find_host_link(std::string_view address) {
+  return relay_.connect_to_host(address);
+}
+
+bool Relay::ProcessLink::handle_check_request(StreamId stream_id, const CheckRequest& request) {
+  if (get_stream_count() >= kMaxStreamsPerLink) {
+    refuse_stream(stream_id, {kNoRouteCode, "too many streams"});
+    return true;
+  }
+  const auto check = std::make_shared<RelayedCheck>(relay_.server_tags_, request);
+  for (const Voter& voter : request.quorum.voters) {
+    const OutgoingHostLink* link =
+        relay_.find_server(voter.address) ? nullptr : relay_.connect_to_host(voter.address);
+    check->add_voter(voter.tag, link == nullptr ? nullptr : link->get_tag_query());
+  }
+  accept_stream(*check, stream_id, TrafficClass::kClient);
+  RelayedCheck::start_check(check);
+  return true;
+}
 
 class Relay::IncomingHostLink final : public RelayLink {
  public:
@@ -156,6 +190,16 @@ class Relay::IncomingHostLink final : public RelayLink {
   bool handle_open(StreamId stream_id, const StreamRequest& request) override {
     route_stream(stream_id, request, get_connection().get_peer_credential(),
                  relay_.find_server(request.address), true);
+    return true;
+  }
+
+  bool handle_announcement(FrameType type, ByteView payload) override {
+    auto tags = decode<std::vector<BallotTag>>(payload);
+    if (type != FrameType::kTagRequest || !tags || tags->size() > kMaxRequestedTagCount) {
+      return false;
+    }
+    std::erase_if(*tags, [this](BallotTag tag) { return !relay_.server_tags_.contains_tag(tag); });
+    send_frame({FrameType::kTagReply}, encode(*tags));
     return true;
   }
 };
@@ -242,7 +286,7 @@ void Relay::add_server(ProcessLink& link, const std::string& address) {
   }
 }
 
-Link* Relay::connect_to_host(std::string_view address) {
+Relay::OutgoingHostLink* Relay::connect_to_host(std::string_view address) {
   const auto parsed_address = split_address(address);
   if (!parsed_address.ok() || is_loopback_host(parsed_address->host) ||
       (hosts_.size() >= kMaxHostCount && !hosts_.contains(parsed_address->host))) {

@@ -16,6 +16,7 @@
 #include "links/client_load.h"
 #include "links/link.h"
 #include "links/relayed_stream.h"
+#include "links/tag_table.h"
 
 namespace minitx {
 
@@ -82,7 +83,7 @@ class Relay {
   // Returns nullptr unless a local process listens at `address`.
   Link* find_server(std::string_view address) const;
   // Starts to connect if there is no link. Returns nullptr if a stream must not wait for it.
-  Link* connect_to_host(std::string_view address);
+  OutgoingHostLink* connect_to_host(std::string_view address);
 
   Scheduler& scheduler_;
   Network& network_;
@@ -90,6 +91,7 @@ class Relay {
   const RelayOptions options_;
   size_t sampled_peer_count_ = 0;  // See LocalPeer.
   RelayedStreams streams_;
+  TagTable server_tags_;
   absl::btree_map<uint64_t, std::unique_ptr<RelayLink>> links_;  // By time of creation.
   uint64_t last_link_id_ = 0;
   std::vector<ProcessLink*> process_links_;

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "config/address.h"
+#include "links/quorum_check_stream.h"
 #include "links/stream_connection.h"
 #include "protocol/backoff.h"
 
@@ -35,12 +36,16 @@ ConnectionHandler& get_idle_handler() {
 class RoutedNetwork::ProxyLink final : public Link {
  public:
   ProxyLink(RoutedNetwork& network, std::unique_ptr<Connection> connection)
-      : Link(network.scheduler_, Side::kConnecting, network.options_.timeouts), network_(network) {
+      : Link(network.scheduler_, Side::kConnecting, network.options_.timeouts),
+        network_(network),
+        transport_(*connection) {
+    if (network.ballot_tag_ != 0) publish_ballot_tag();
     set_connection(std::move(connection), network.options_.cluster_id, network.options_.token);
   }
 
   using Link::end_streams;
   using Link::send_frame;
+  void publish_ballot_tag() { transport_.publish_ballot_tag(network_.ballot_tag_); }
 
   bool is_relay_busy() const { return is_relay_busy_; }
 
@@ -77,6 +82,7 @@ class RoutedNetwork::ProxyLink final : public Link {
   }
 
   RoutedNetwork& network_;
+  Connection& transport_;
   bool is_relay_busy_ = false;
 };
 
@@ -119,6 +125,14 @@ class RoutedNetwork::RoutedConnection final : public Connection,
     transport_->exempt_from_memory_limit();
   }
   Credential get_peer_credential() const override { return transport_->get_peer_credential(); }
+  std::unique_ptr<QuorumCheck> open_quorum_check(const Quorum& quorum,
+                                                 QuorumCheckHandler& handler) override {
+    if (network_.links_.empty() || !network_.is_proxy_trusted_) return nullptr;
+    const StreamId companion_id =
+        direct_id_ == 0 ? static_cast<StreamConnection&>(*transport_).get_stream_id() : 0;
+    return std::make_unique<QuorumCheckStream>(network_.select_link(find_host(address_)),
+                                               CheckRequest{companion_id, quorum}, handler);
+  }
 
   void send_probe() {
     if (get_link() == nullptr && !find_host(address_).empty()) {
@@ -277,6 +291,11 @@ void RoutedNetwork::prepare_route(const std::string& address) {
   if (host.empty() || !prepared_addresses_.try_emplace(host, address).second) return;
   direct_network_->prepare_route(address);
   if (!links_.empty()) select_link(host).send_frame({FrameType::kRoute}, address);
+}
+
+void RoutedNetwork::publish_ballot_tag(BallotTag tag) {
+  ballot_tag_ = tag;
+  for (const auto& link : links_) link->publish_ballot_tag();
 }
 
 void RoutedNetwork::attach_to_proxy() {

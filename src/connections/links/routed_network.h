@@ -53,6 +53,7 @@ class RoutedNetwork final : public Network {
   std::unique_ptr<ServerMonitor> monitor_server(const std::string& address,
                                                 ServerMonitor::Callback on_change) override;
   void prepare_route(const std::string& address) override;
+  void publish_ballot_tag(BallotTag tag) override;
   bool should_relay_locally(const std::string& address) const override;
   std::unique_ptr<Connection> connect_through_proxy(const std::string& address,
                                                     ConnectionHandler& handler) override;
@@ -85,6 +86,7 @@ class RoutedNetwork final : public Network {
   // False from the failure of a proxy until the next one has answered. New connections are direct
   // meanwhile, because a stopped proxy still accepts links.
   bool is_proxy_trusted_ = true;
+  BallotTag ballot_tag_ = 0;
   absl::btree_map<std::string, std::shared_ptr<AcceptCallback>, std::less<>> listeners_;
   absl::btree_map<std::string, std::string> prepared_addresses_;     // One for each host.
   absl::btree_map<uint64_t, RoutedConnection*> direct_connections_;  // By time of creation.

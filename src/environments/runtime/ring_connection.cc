@@ -65,6 +65,14 @@ void RingConnection::attach_rings(StatusOr<RingMapping> rings) {
   if (rings_ == nullptr) return;
   reader_.emplace(is_accepted() ? rings_->to_creator : rings_->from_creator);
   writer_.emplace(is_accepted() ? rings_->from_creator : rings_->to_creator);
+  if (ballot_tag_ != 0) publish_ballot_tag(ballot_tag_);
+}
+
+void RingConnection::publish_ballot_tag(BallotTag tag) {
+  ballot_tag_ = tag;
+  if (rings_ == nullptr) return;
+  if (!tag_publisher_) tag_publisher_.emplace(rings_->ballot_tag);
+  tag_publisher_->store_tag(tag);
 }
 
 void RingConnection::close_transport() {
@@ -74,6 +82,7 @@ void RingConnection::close_transport() {
   socket_ = {};
   reader_.reset();
   writer_.reset();
+  tag_publisher_.reset();
   rings_.reset();
 }
 

@@ -46,6 +46,10 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
     return is_accepted() ? Credential::kClient : Credential::kCluster;
   }
   std::string get_peer_name() const override { return is_accepted() ? "local process" : "proxy"; }
+  void publish_ballot_tag(BallotTag tag) override;
+  BallotTag get_peer_ballot_tag() const override {
+    return rings_ ? rings_->ballot_tag.load_tag() : 0;
+  }
 
   // For the accepting side. While `pacer` has slots, the peer's event loop runs once per slot, and
   // handles all its input, disk completions and timers together. `pacer` must outlive the
@@ -83,6 +87,8 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
   uint32_t event_count_ = 0;
   FileDescriptor socket_;
   RingMapping rings_;
+  BallotTag ballot_tag_ = 0;
+  std::optional<TagPublisher> tag_publisher_;
   Timer read_timer_;
 };
 

@@ -4,11 +4,13 @@
 #include <memory>
 
 #include "minitx/status.h"
+#include "runtime/published_tag.h"
 #include "runtime/shared_ring.h"
 
 namespace minitx {
 
 struct RingPair {
+  PublishedTag ballot_tag;  // Only the creator reads it.
   SharedRing from_creator;
   SharedRing to_creator;
 };

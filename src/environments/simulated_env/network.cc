@@ -29,6 +29,7 @@ struct SimulatedNetwork::Socket {
   ConnectionHandler* handler = nullptr;
   bool is_established = false;
   std::weak_ptr<Socket> peer;
+  BallotTag ballot_tag = 0;
   // The peer's machine lost power, so it answers the next message with a reset.
   bool has_lost_peer = false;
   std::vector<Bytes> unsent_messages;
@@ -81,6 +82,12 @@ class SimulatedNetwork::SocketConnection final : public Connection {
   Credential get_peer_credential() const override {
     return network_.client_hosts_.contains(socket_->peer_host) ? Credential::kClient
                                                                : Credential::kCluster;
+  }
+
+  void publish_ballot_tag(BallotTag tag) override { socket_->ballot_tag = tag; }
+  BallotTag get_peer_ballot_tag() const override {
+    const SocketPointer peer = socket_->peer.lock();
+    return peer && peer->process != nullptr ? peer->ballot_tag : 0;
   }
 
  private:

@@ -25,6 +25,7 @@ enum class SafetyRule : uint8_t {
   kDurableFailures,             // S11
   kReplicateBeforeReply,        // S12
   kReadConfirmation,            // S13
+  kFreshBallotTags,             // S13
   kBestLogElection,             // S13
   kCatchUpBeforeQuorum,         // S14
   kPeerConsultation,            // S14

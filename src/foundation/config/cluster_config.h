@@ -53,12 +53,6 @@ struct Settings {
   uint64_t max_queued_request_bytes = uint64_t{256} << 20;
   // While a primary has open votes, it defers the further single-participant requests of a pass.
   uint64_t max_requests_per_pass = 512;
-  // True: while a primary executes a read-only minitransaction on one node, the client asks the
-  // followers for their ballot, which saves the read the primary's round trip to them. It assumes
-  // nothing about clocks. It is off because each client then sends its own requests to the
-  // followers, whereas a primary confirms the reads of all clients with one. Turn it on where round
-  // trips are slow and CPU time is to spare. See journal/client-confirmed-reads.md.
-  bool client_confirms_reads = false;
   // True: no disk fault reverts both a manager and a replica of its host. Two hosts that have both
   // then restart a node without its excluded third replica. It is off because the two share a disk
   // by default, whose revert would then lose updates. Turn it on if they are on separate devices,
@@ -95,7 +89,6 @@ void visit_settings(SettingsType& settings, Visitor visit) {
   visit("client_expiry", settings.client_expiry);
   visit("max_queued_request_bytes", settings.max_queued_request_bytes);
   visit("max_requests_per_pass", settings.max_requests_per_pass);
-  visit("client_confirms_reads", settings.client_confirms_reads);
   visit("managers_have_own_disks", settings.managers_have_own_disks);
   visit("primary_timeout", settings.primary_timeout);
   visit("catch_up_bytes_per_second", settings.catch_up_bytes_per_second);

@@ -195,6 +195,11 @@ class ClusterFileParser {
            "lease_duration no longer exists, because a majority confirms every read; remove this "
            "line");
     }
+    if (const toml::node* setting = value.at_path("client_confirms_reads").node()) {
+      fail(*setting,
+           "client_confirms_reads no longer exists, because the proxies confirm reads in one round "
+           "trip; remove this line");
+    }
     Settings settings;
     std::vector<std::string_view> keys;
     visit_settings(settings, [&](std::string_view key, const auto&) { keys.push_back(key); });

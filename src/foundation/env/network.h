@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "env/quorum_check.h"
 #include "env/server_monitor.h"
 #include "minitx/status.h"
 #include "minitx/types.h"
@@ -68,6 +69,16 @@ class Connection {
   virtual void send_to_delegate(ByteView /*message*/) {}
   // False if it shares its transport with other connections.
   virtual bool has_own_socket() const { return false; }
+  // For a connection to a primary. Returns nullptr without a proxy. The check may outlive the
+  // connection, but not its network.
+  virtual std::unique_ptr<QuorumCheck> open_quorum_check(const Quorum& /*quorum*/,
+                                                         QuorumCheckHandler& /*handler*/) {
+    return nullptr;
+  }
+  // Between a replica and its proxy. The peer sees `tag` from the return of the call, without a
+  // message, until the connection closes or the process dies. It then sees 0.
+  virtual void publish_ballot_tag(BallotTag /*tag*/) {}
+  virtual BallotTag get_peer_ballot_tag() const { return 0; }
 };
 
 // The destructor stops accepting connections.
@@ -102,6 +113,8 @@ class Network {
   virtual void prepare_route(const std::string& /*address*/) {}
   // Returns whether a connection waits for the lookup of its host name.
   virtual bool has_pending_lookup() const { return false; }
+  // Once this returns, no proxy confirms an earlier tag of this process.
+  virtual void publish_ballot_tag(BallotTag /*tag*/) {}
 
   // Connections between the servers of one host are direct. Returns true if `address` is such a
   // server, and the host is so busy that replication is cheaper through the proxy.

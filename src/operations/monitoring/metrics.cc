@@ -28,6 +28,7 @@ constexpr const char* kLatencyHelp = "Time from a request's arrival at the prima
 constexpr auto kDefinitions = std::to_array<MetricDefinition>({
     {"commit_count", "commits_total", "Updates applied; a multi-node update counts on each node"},
     {"read_only_count", "reads_total", "Read-only requests executed"},
+    {"proxy_confirmed_read_count", "proxy_confirmed_reads_total", "Reads in one round trip"},
     {"failed_compare_count", "aborts_total", kAbortHelp, "reason", "failed_compare"},
     {"forced_abort_count", "aborts_total", kAbortHelp, "reason", "forced"},
     {"revocation_count", "aborts_total", kAbortHelp, "reason", "revoked"},

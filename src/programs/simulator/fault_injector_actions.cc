@@ -53,8 +53,16 @@ void FaultInjector::freeze_primary() {
   if (primary == nullptr) return;
   const Duration timeout = state_.scenario.replica.primary_timeout;
   const Duration duration = random_.draw_duration({2 * timeout, 5 * timeout});
-  const std::vector<Host*> hosts = {primary, &draw_host(clients_.get_hosts())};
+  Host& client = draw_host(clients_.get_hosts());
+  std::vector<Host*> hosts = {primary, &client};
   for (Host* host : hosts) freeze_host(*host, duration);
+  // The two keep their connection.
+  for (const auto& proxy : cluster_.get_proxies()) {
+    const std::string& machine = proxy->get_machine();
+    if (machine == primary->get_machine() || machine == client.get_machine()) {
+      hosts.push_back(proxy.get());
+    }
+  }
   isolate_hosts(hosts, duration + draw_fault_duration());
   state_.world.run_for(duration);
 }

@@ -81,8 +81,8 @@ void stress_deposed_primary(Scenario& scenario, Random& random) {
 // S13 with the default settings: the clock of a deposed primary has not advanced.
 void stress_stopped_clocks(Scenario& scenario, Random& random) {
   stress_deposed_primary(scenario, random);
-  scenario.settings.client_confirms_reads = random.draw_chance(0.5);
   scenario.fault_kinds = {kFreezePrimary, kFreezePrimary, kFreezePrimary, kPauseReplica};
+  if (random.draw_chance(0.5)) add_proxies(scenario, random);
 }
 
 // Machines stop gracefully, one after another, while the last one may still catch up.

@@ -26,6 +26,7 @@ inline const std::map<std::string, SafetyRule> kSafetyRulesByName = {
     {"durable_failures", SafetyRule::kDurableFailures},
     {"replicate_before_reply", SafetyRule::kReplicateBeforeReply},
     {"read_confirmation", SafetyRule::kReadConfirmation},
+    {"fresh_ballot_tags", SafetyRule::kFreshBallotTags},
     {"best_log_election", SafetyRule::kBestLogElection},
     {"catch_up_before_quorum", SafetyRule::kCatchUpBeforeQuorum},
     {"ballot_confirmation", SafetyRule::kBallotConfirmation},

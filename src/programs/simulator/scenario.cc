@@ -146,7 +146,6 @@ Scenario generate_scenario(Random& random) {
   scenario.replica = generate_replica_options(random);
   scenario.manager = generate_manager_options(random);
   if (random.draw_chance(0.08)) scenario.backup_interval = {1ms, 300ms};
-  scenario.settings.client_confirms_reads = random.draw_chance(0.3);
   scenario.replica.exclusion_delay = random.draw_choice<Duration>({20ms, 200ms, 8s});
   return scenario;
 }

@@ -11,7 +11,6 @@
 
 #include "control/consensus_messages.h"
 #include "control/control_messages.h"
-#include "protocol/ballot_messages.h"
 #include "protocol/channel.h"
 #include "protocol/data_loss.h"
 #include "protocol/leader_watcher.h"
@@ -87,14 +86,15 @@ std::string format_message_of(ByteView data) {
 }
 
 std::string format_message(ByteView data) {
-  return format_message_of<
-      Hello, Refusal, FailureEntries, Membership, ManagerAddresses, SubscriptionProbe, Confirmation,
-      Welcome, Prepare, Reply, Decision, Query, Watch, Watermark, Blocking, ExpediteVote,
-      RunPrepare, DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport,
-      Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply, DataLossReport,
-      DataLossClaim, GetReplicaState, ReplicaState, Lead, Follow, BeginCopy, BeginLog, Append,
-      AppendReply, DiscardOldData, Depose, BallotRequest, BallotReply, LeaderNotice,
-      MembershipUnchanged, PeerStatus, StateUpdate>(data);
+  return format_message_of<Hello, Refusal, FailureEntries, Membership, ManagerAddresses,
+                           SubscriptionProbe, Confirmation, Welcome, Prepare, Reply, Decision,
+                           Query, Watch, Watermark, Blocking, ExpediteVote, RunPrepare,
+                           DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport,
+                           Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
+                           DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, Lead,
+                           Follow, BeginCopy, BeginLog, Append, AppendReply, DiscardOldData, Depose,
+                           VoterSet, LeaderNotice, MembershipUnchanged, PeerStatus, StateUpdate>(
+      data);
 }
 
 }  // namespace

@@ -20,7 +20,6 @@ bool is_client_connection(const Connection& connection, const Hello& hello) {
       return hello.sender_id != static_cast<uint64_t>(WatcherKind::kReplica);
     default:
       return hello.purpose == ConnectionPurpose::kClient ||
-             hello.purpose == ConnectionPurpose::kBallotCheck ||
              hello.purpose == ConnectionPurpose::kRelayedClient ||
              hello.purpose == ConnectionPurpose::kWitness;
   }

@@ -216,12 +216,33 @@ bool Primary::is_read_confirmed(ReadTicket ticket) {
   return links_.empty() || ticket <= confirmed_read_round_;
 }
 
-bool Primary::forms_majority_with(std::span<const uint64_t> incarnations) const {
-  const size_t voter_count = std::ranges::count_if(links_, [&](const auto& link) {
-    return link->get_progress().is_voter &&
-           std::ranges::find(incarnations, link->get_incarnation()) != incarnations.end();
-  });
-  return is_majority(voter_count + 1, links_.size() + 1);
+BallotTag Primary::get_voter_tag(size_t link_index) const {
+  const FollowerLink& link = *links_[link_index];
+  const bool is_counted =
+      link.get_progress().is_voter &&
+      exclusion_.get_uncounted_index() != link_index + (link_index >= own_index_);
+  return is_counted ? make_ballot_tag(link.get_incarnation(), ballot_) : 0;
+}
+
+// The tags are random, so their sum identifies them.
+uint64_t Primary::get_voter_set_id() const {
+  uint64_t id = links_.size() << 48;
+  size_t voter_count = 0;
+  for (size_t index = 0; index < links_.size(); ++index) {
+    const BallotTag tag = get_voter_tag(index);
+    id += tag;
+    voter_count += tag != 0;
+  }
+  return is_majority(voter_count + 1, links_.size() + 1) ? id : 0;
+}
+
+Quorum Primary::get_voters() const {
+  Quorum quorum{static_cast<uint32_t>(get_majority_count(links_.size() + 1) - 1), {}};
+  for (size_t index = 0; index < links_.size(); ++index) {
+    const BallotTag tag = get_voter_tag(index);
+    if (tag != 0) quorum.voters.push_back({links_[index]->get_address(), tag});
+  }
+  return quorum;
 }
 
 size_t Primary::get_connected_count() const {

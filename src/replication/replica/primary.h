@@ -85,7 +85,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   ReadTicket register_read() override;
   bool is_read_confirmed(ReadTicket ticket) override;
   bool has_quorum() const override;
-  bool forms_majority_with(std::span<const uint64_t> incarnations) const override;
+  uint64_t get_voter_set_id() const override;
+  Quorum get_voters() const override;
   Status get_write_status() const override;
   bool has_healthy_follower_majority() const override;
 
@@ -111,6 +112,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Value get_majority_value(Value own_value, Value FollowerProgress::*field) const;
   void schedule_lazy_flush();
   void flush_log();
+  // Returns 0 unless links_[link_index] counts toward a majority.
+  BallotTag get_voter_tag(size_t link_index) const;
   Lsn update_own_synced_lsn();
   void raise_sync_latency(Duration latency);
   void remove_commit_groups(Lsn persisted_lsn);

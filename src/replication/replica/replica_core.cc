@@ -185,9 +185,6 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
   if (hello.purpose == ConnectionPurpose::kWitness) {
     return proof_relay_.accept_connection(std::move(connection), hello);
   }
-  if (hello.purpose == ConnectionPurpose::kBallotCheck && hello.node_id == node_id_) {
-    return ballot_responder_.accept_connection(std::move(connection));
-  }
   if (const FailureEntry* entry = failure_log_.find_latest_entry(hello.node_id);
       entry != nullptr && should_relay_peer(hello, *entry)) {
     return peer_relay_.accept_connection(std::move(connection), hello, entry->primary_address);
@@ -284,6 +281,7 @@ void ReplicaCore::close_tool(uint64_t tool_id) {
 void ReplicaCore::raise_ballot(Ballot ballot) {
   if (ballot <= ballot_) return;
   ballot_ = copy_.raise_ballot(ballot);
+  network_.publish_ballot_tag(make_ballot_tag(follower_.get_incarnation(), ballot_));
   step_down();
   follower_.disconnect();
 }

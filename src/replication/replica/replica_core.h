@@ -12,7 +12,6 @@
 #include "control/peer_relay.h"
 #include "node/participant.h"
 #include "replica/backup_source.h"
-#include "replica/ballot_responder.h"
 #include "replica/follower.h"
 #include "replica/follower_prober.h"
 #include "replica/manager_link.h"
@@ -175,10 +174,6 @@ class ReplicaCore final : private LocalCopy::Observer,
   ManagerLink manager_;
   ProofRelay proof_relay_{manager_, failure_log_};
   HelloAcceptor acceptor_;
-  BallotResponder ballot_responder_{[this] {
-    return BallotReply{follower_.is_voter() && !primary_ ? ballot_ : 0,
-                       follower_.get_incarnation()};
-  }};
   FollowerProber follower_prober_{scheduler_, network_, options_.follower_timeout,
                                   [this] { manager_.schedule_report(); }};
   PeerRelay peer_relay_{network_};

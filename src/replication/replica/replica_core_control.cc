@@ -376,6 +376,7 @@ void ReplicaCore::add_statistics(ReplicaStatus& status) {
   add("connection_count", statistics.connection_count);
   add("commit_count", statistics.commit_count);
   add("read_only_count", statistics.read_only_count);
+  add("proxy_confirmed_read_count", statistics.proxy_confirmed_read_count);
   add("failed_compare_count", statistics.failed_compare_count);
   add("forced_abort_count", statistics.forced_abort_count);
   add("revocation_count", statistics.revocation_count);

@@ -40,7 +40,7 @@ struct Follow {
   static constexpr MessageType kType = 65;
   LogPosition last_position;
   LogPosition persisted_position;
-  uint64_t incarnation = 0;  // See BallotReply.
+  uint64_t incarnation = 0;  // See make_ballot_tag.
   // The follower's data is damaged, so it needs the checkpoint whatever its log is.
   bool needs_copy = false;
   bool is_log_full = false;  // See LocalCopy.

@@ -48,11 +48,6 @@ AttemptRunner::AttemptRunner(ClientId client_id, const DurabilityTable& durabili
         on_wakeup_();
       }) {}
 
-void AttemptRunner::enable_ballot_checks(ClusterId cluster_id, Network& network) {
-  cluster_id_ = cluster_id;
-  ballot_check_network_ = &network;
-}
-
 Transaction* AttemptRunner::pop_finished_transaction() {
   while (finished_transactions_.empty()) {
     Transaction* transaction = gate_.pop_ready_transaction();
@@ -103,7 +98,7 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   attempts_.emplace(transaction.sequence, &transaction);
 
   fill_shared_fields(transaction, prepare_);
-  if (ballot_check_network_ != nullptr) start_ballot_check(transaction);
+  prepare_.checked_voter_set_id = start_ballot_check(transaction);
   for (const TransactionPlan::Share& share : shares) {
     tracker_.add_prepare(share.node_id, prepare_);
     transaction.plan.fill_prepare(share, prepare_);
@@ -114,23 +109,25 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   if (shares.empty()) conclude_if_decided(transaction);
 }
 
-void AttemptRunner::start_ballot_check(const Transaction& transaction) {
-  prepare_.checked_incarnations.clear();
+uint64_t AttemptRunner::start_ballot_check(const Transaction& transaction) {
   if (prepare_.is_update || transaction.participants.size() != 1 ||
       prepare_.reservation_step != ReservationStep::kNone) {
-    return;
+    return 0;
   }
-  const auto [node_id, token] = transaction.participants.front();
-  const NodeConfig& node = links_.get_nodes()[node_id];
-  const FailureEntry& entry = *durability_.get_failure_log().find_latest_entry(node_id);
-  if (node.replicas.size() == 1 || entry.ballot != get_lsn_ballot(token)) return;
+  const NodeId node_id = transaction.participants.front().node_id;
+  BallotChecker* checker = find_ballot_checker(node_id);
+  if (checker == nullptr) return 0;
+  return checker->start_check(transaction.sequence, links_.get_link(node_id).get_connection());
+}
+
+void AttemptRunner::handle_voter_set(NodeId node_id, const VoterSet& voters) {
+  if (node_id >= ballot_checkers_.size()) ballot_checkers_.resize(node_id + 1);
   std::unique_ptr<BallotChecker>& checker = ballot_checkers_[node_id];
-  if (!checker) {
-    checker =
-        std::make_unique<BallotChecker>(cluster_id_, node_id, scheduler_, *ballot_check_network_,
-                                        static_cast<BallotChecker::Observer&>(*this));
+  if (checker == nullptr) {
+    checker = std::make_unique<BallotChecker>(node_id, scheduler_,
+                                              static_cast<BallotChecker::Observer&>(*this));
   }
-  checker->start_check(transaction.sequence, node, entry, prepare_.checked_incarnations);
+  checker->set_voters(voters);
 }
 
 void AttemptRunner::handle_confirmed_reply(NodeId node_id, Reply& reply) {
@@ -150,8 +147,8 @@ void AttemptRunner::handle_unconfirmed_read(uint64_t sequence) {
 }
 
 void AttemptRunner::handle_reply(NodeId node_id, Reply& reply) {
-  const auto checker = ballot_checkers_.find(node_id);
-  if (checker != ballot_checkers_.end() && checker->second->hold_reply(reply)) return;
+  BallotChecker* checker = find_ballot_checker(node_id);
+  if (checker != nullptr && checker->hold_reply(reply)) return;
   apply_reply(node_id, reply);
 }
 
@@ -420,6 +417,7 @@ void AttemptRunner::handle_link_up(NodeId node_id) {
 void AttemptRunner::handle_link_down(NodeId node_id, bool was_ready) {
   NodeLink& link = links_.get_link(node_id);
   if (was_ready) {
+    if (BallotChecker* checker = find_ballot_checker(node_id)) checker->set_voters({});
     for (const uint64_t sequence : tracker_.get_voting_sequences(node_id).list_sequences()) {
       Transaction& transaction = *attempts_.at(sequence);
       // A vote that has arrived stays valid; its participant resolves the attempt itself.

@@ -22,9 +22,6 @@ class AttemptRunner final : private BallotChecker::Observer {
                 DurabilityAnnouncer& announcer, Scheduler& scheduler,
                 const std::function<void()>& on_wakeup);
 
-  // See Settings::client_confirms_reads. `network` must outlive the runner.
-  void enable_ballot_checks(ClusterId cluster_id, Network& network);
-
   // Starts the attempts whose wait has ended. Returns nullptr, or a transaction in Stage::kIdle
   // whose `result` and `vector` are set, and to which the runner keeps no reference.
   Transaction* pop_finished_transaction();
@@ -40,6 +37,7 @@ class AttemptRunner final : private BallotChecker::Observer {
   void handle_lost_result(Transaction& transaction);
 
   void handle_reply(NodeId node_id, Reply& reply);
+  void handle_voter_set(NodeId node_id, const VoterSet& voters);
   void handle_blocking(uint64_t sequence);
   void handle_persisted_lsn(NodeId node_id) { gate_.handle_persisted_lsn(node_id); }
   void handle_new_connection(NodeId node_id);
@@ -49,7 +47,12 @@ class AttemptRunner final : private BallotChecker::Observer {
 
  private:
   void send_prepares(Transaction& transaction);
-  void start_ballot_check(const Transaction& transaction);
+  // Returns nullptr until the node has sent a VoterSet.
+  BallotChecker* find_ballot_checker(NodeId node_id) const {
+    return node_id < ballot_checkers_.size() ? ballot_checkers_[node_id].get() : nullptr;
+  }
+  // Returns Prepare::checked_voter_set_id.
+  uint64_t start_ballot_check(const Transaction& transaction);
   void start_resolution(Transaction& transaction);
 
   void handle_confirmed_reply(NodeId node_id, Reply& reply) override;
@@ -78,10 +81,7 @@ class AttemptRunner final : private BallotChecker::Observer {
   DurabilityAnnouncer& announcer_;
   Scheduler& scheduler_;
   const std::function<void()> on_wakeup_;
-  // Both are set only by enable_ballot_checks.
-  ClusterId cluster_id_ = 0;
-  Network* ballot_check_network_ = nullptr;
-  absl::btree_map<NodeId, std::unique_ptr<BallotChecker>> ballot_checkers_;
+  std::vector<std::unique_ptr<BallotChecker>> ballot_checkers_;  // By node id.
   AttemptGate gate_;
   ConfirmationTracker tracker_{client_id_, links_, scheduler_};
   OutcomeResolver resolver_;

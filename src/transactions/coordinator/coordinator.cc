@@ -58,10 +58,7 @@ Coordinator::Coordinator(const ClusterConfig& config, Scheduler& scheduler, Netw
       session_context_{durability_, scheduler, callbacks_, {}},
       subscription_(config, links_.get_membership(), durability_.get_failure_log(), scheduler,
                     network, *this),
-      connect_timer_(scheduler) {
-  if (config.settings.client_confirms_reads)
-    runner_.enable_ballot_checks(config.cluster_id, network);
-}
+      connect_timer_(scheduler) {}
 
 void Coordinator::wait_until_connected(Duration timeout, StatusCallback callback) {
   connect_callback_ = std::move(callback);

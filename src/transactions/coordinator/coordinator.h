@@ -58,6 +58,9 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   Status merge_failure_entries(const FailureEntries& message) override;
   void handle_persisted_lsn(NodeId node_id, Lsn lsn) override;
   void handle_reply(NodeId node_id, Reply& reply) override;
+  void handle_voter_set(NodeId node_id, const VoterSet& voters) override {
+    runner_.handle_voter_set(node_id, voters);
+  }
   void handle_blocking(NodeId node_id, const Blocking& message) override;
   void handle_new_connection(NodeId node_id) override { runner_.handle_new_connection(node_id); }
   bool awaits_reply(NodeId node_id) override { return runner_.awaits_reply(node_id); }

@@ -18,6 +18,7 @@ struct ParticipantStatistics {
 
   uint64_t commit_count = 0;
   uint64_t read_only_count = 0;
+  uint64_t proxy_confirmed_read_count = 0;  // Failed compares too.
   uint64_t failed_compare_count = 0;
   uint64_t forced_abort_count = 0;
   uint64_t revocation_count = 0;

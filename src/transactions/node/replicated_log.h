@@ -3,9 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <span>
-
 #include "base/lsn.h"
+#include "env/quorum_check.h"
 #include "env/scheduler.h"
 #include "minitx/status.h"
 
@@ -62,8 +61,9 @@ class ReplicatedLog {
   // Returns whether no other primary can have been elected before that read (S13): a majority
   // has answered a later message.
   virtual bool is_read_confirmed(ReadTicket ticket) = 0;
-  // Returns whether the present voters with these incarnations and the primary are a majority.
-  virtual bool forms_majority_with(std::span<const uint64_t> incarnations) const = 0;
+  // The present voters, whose ballot tags a client may check instead.
+  virtual uint64_t get_voter_set_id() const { return 0; }
+  virtual Quorum get_voters() const { return {}; }
   // Returns whether the primary and its connected followers are a majority.
   virtual bool has_quorum() const = 0;
   // kUnavailable: too many bytes are unpersisted, so updates should wait. kResourceExhausted: the

@@ -35,7 +35,6 @@ StatusOr<Hello> check_hello(ByteView message, const Connection& connection, Clus
   const bool is_open_to_clients = hello->purpose == ConnectionPurpose::kClient ||
                                   hello->purpose == ConnectionPurpose::kSubscriber ||
                                   hello->purpose == ConnectionPurpose::kLeaderWatch ||
-                                  hello->purpose == ConnectionPurpose::kBallotCheck ||
                                   hello->purpose == ConnectionPurpose::kRelayedClient ||
                                   hello->purpose == ConnectionPurpose::kWitness;
   if (!is_open_to_clients && connection.get_peer_credential() != Credential::kCluster) {

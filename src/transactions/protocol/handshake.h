@@ -23,7 +23,7 @@ using MessageType = uint8_t;
 inline constexpr uint32_t kProtocolMagic = 0x58544e4d;  // "MNTX"
 inline constexpr uint16_t kProtocolVersion = 4;
 
-// Only kClient, kSubscriber, kLeaderWatch, kBallotCheck, kRelayedClient and kWitness are open to
+// Only kClient, kSubscriber, kLeaderWatch, kRelayedClient and kWitness are open to
 // Credential::kClient.
 enum class ConnectionPurpose : uint8_t {
   kClient,          // Client to primary.
@@ -34,10 +34,9 @@ enum class ConnectionPurpose : uint8_t {
   kAdministration,  // Command-line tool to manager or replica.
   kLeaderWatch,     // Client or replica to every manager.
   kConsensus,       // Between managers.
-  kBallotCheck,     // Client to follower.
-  kRelayedClient,   // As kClient, through a follower. It never has the cluster credential.
-  kRelayedControl,  // As kControl, through another manager. sender_id is the target's index.
-  kWitness,         // Process without a leading manager to any server; see witness_link.h.
+  kRelayedClient = 9,  // As kClient, through a follower. It never has the cluster credential.
+  kRelayedControl,     // As kControl, through another manager. sender_id is the target's index.
+  kWitness,            // Process without a leading manager to any server; see witness_link.h.
 };
 
 struct Hello {

@@ -274,6 +274,10 @@ Status NodeLink::dispatch_message(ByteView message) {
       return receive_message(message, progress,
                              [&] { observer.handle_progress(node_id_, progress); });
     }
+    case VoterSet::kType: {
+      VoterSet voters;
+      return receive_message(message, voters, [&] { observer.handle_voter_set(node_id_, voters); });
+    }
     case Welcome::kType: {
       Welcome welcome;
       return receive_message(message, welcome, [&] { handle_welcome(welcome); });

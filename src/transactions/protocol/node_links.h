@@ -21,6 +21,7 @@ class LinkObserver : public ClusterObserver {
   virtual void handle_persisted_lsn(NodeId node_id, Lsn lsn) = 0;
   virtual void handle_reply(NodeId node_id, Reply& reply) = 0;
   virtual void handle_blocking(NodeId /*node_id*/, const Blocking& /*message*/) {}
+  virtual void handle_voter_set(NodeId /*node_id*/, const VoterSet& /*voters*/) {}
   virtual void handle_progress(NodeId /*node_id*/, const Progress& /*message*/) {}
   // Returns whether any reply that NodeLink::expect_reply has announced may still be due.
   virtual bool awaits_reply(NodeId /*node_id*/) { return false; }
@@ -75,6 +76,8 @@ class NodeLink final : private ConnectionHandler {
     watermarks.insert(position, own_watermark);
   }
 
+  // Precondition: is_ready().
+  Connection& get_connection() { return channel_->get_connection(); }
   // After false, LinkObserver::handle_link_up follows. Precondition: is_ready().
   bool check_send_capacity(size_t message_bytes) {
     return channel_->get_connection().check_send_capacity(message_bytes);

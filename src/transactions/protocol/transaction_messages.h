@@ -86,6 +86,14 @@ struct Welcome {
                         position_proof)
 };
 
+// Primary to client: the followers that can confirm a read on this node alone (S13).
+struct VoterSet {
+  static constexpr MessageType kType = 80;
+  uint64_t id = 0;  // A digest of `quorum`, or 0 if only the primary can confirm reads.
+  Quorum quorum;
+  MINITX_FIELDS(id, quorum)
+};
+
 struct NodeAddress {
   NodeId node_id = 0;
   uint64_t offset = 0;
@@ -130,8 +138,8 @@ struct Prepare {
   DependencyVector vector;       // The session's.
   std::vector<PrepareItem> items;
   std::vector<Substitution> substitutions;
-  // For a read with one participant: the followers whose ballot the client checks by itself (S13).
-  std::vector<uint64_t> checked_incarnations;
+  // For a read with one participant: the VoterSet whose ballot tags the client checks (S13), or 0.
+  uint64_t checked_voter_set_id = 0;
   // For a queued step: the minitransaction does not change the compared range of the queue.
   bool has_read_only_retry = false;
   // For a queued step: it reserves only the compare items that start at `reservation_queue`.
@@ -140,7 +148,7 @@ struct Prepare {
   bool may_defer = false;
   MINITX_COMPACT_FIELDS(sequence, start_time, timeout_us, await_persistence, confirmation,
                         participants, items, is_update, arrival_timeout_us, vector, substitutions,
-                        reservation_step, reservation_queue, checked_incarnations,
+                        reservation_step, reservation_queue, checked_voter_set_id,
                         has_read_only_retry, reserves_only_queue_range, may_defer)
 
   bool has_queued_step() const { return is_queued_step(reservation_step); }

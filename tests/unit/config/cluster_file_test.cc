@@ -63,6 +63,8 @@ TEST(ClusterFileTest, ErrorsNameTheLineAndTheValue) {
   EXPECT_THAT(get_error("client_expiry", "expiry"), HasSubstr(":5: unknown key \"expiry\""));
   EXPECT_THAT(get_error("client_expiry", "lease_duration"),
               HasSubstr(":5: lease_duration no longer exists"));
+  EXPECT_THAT(get_error("client_expiry", "client_confirms_reads"),
+              HasSubstr(":5: client_confirms_reads no longer exists"));
   EXPECT_THAT(get_error("\"90s\"", "90"), HasSubstr(":5: client_expiry must be a duration"));
   EXPECT_THAT(get_error("client_expiry = \"90s\"", "max_requests_per_pass = 0"),
               HasSubstr(":5: max_requests_per_pass=0 is below the minimum of 1"));

@@ -36,7 +36,6 @@ class ManualLog final : public ReplicatedLog {
   Duration get_sync_latency() const override { return kMaxEarlySyncLatency; }
   uint64_t get_backlog_limit() const override { return UINT64_MAX; }
   bool has_quorum() const override { return true; }
-  bool forms_majority_with(std::span<const uint64_t>) const override { return false; }
   ReadTicket register_read() override { return 1; }
   bool is_read_confirmed(ReadTicket /*ticket*/) override { return true; }
   Status get_write_status() const override { return {}; }

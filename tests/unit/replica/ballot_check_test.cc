@@ -1,22 +1,82 @@
-// Reads under Settings::client_confirms_reads.
+// Reads that the proxies confirm.
+#include <map>
+
+#include "config/address.h"
+#include "links/relay.h"
+#include "links/routed_network.h"
 #include "unit/replica/test_cluster.h"
+#include "unit/safety_rules.h"
 
 namespace minitx {
 namespace {
 
 class BallotCheckTest : public TestCluster {
  protected:
-  void start_checked_cluster(size_t replica_count) {
-    config_.settings.client_confirms_reads = true;
-    start_cluster(replica_count);
-    increment_counter();
-    connect_to_followers();
+  struct Proxy {
+    Proxy(SimulatedWorld& world, const std::string& host, ClusterId cluster_id)
+        : process(world, host + "-proxy"),
+          relay(process, process, [](ByteView) { return Credential::kCluster; },
+                {.cluster_id = cluster_id, .port = 100}),
+          listener(*process.listen(host + ":0", [this](std::unique_ptr<Connection> connection) {
+            relay.add_process(std::move(connection), TrafficClass::kServer);
+          })) {}
+
+    SimulatedProcess process;
+    Relay relay;
+    std::unique_ptr<Listener> listener;
+  };
+
+  // Only the ballot tags of a replica go through its proxy, so that a partition between two
+  // machines leaves the client's checks alone.
+  class ReplicaNetwork final : public Network {
+   public:
+    ReplicaNetwork(SimulatedProcess& process, std::unique_ptr<Network> routed_network)
+        : process_(process), routed_network_(std::move(routed_network)) {}
+
+    std::unique_ptr<Connection> connect(const std::string& address,
+                                        ConnectionHandler& handler) override {
+      return process_.connect(address, handler);
+    }
+    StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
+                                               AcceptCallback callback) override {
+      return routed_network_->listen(address, std::move(callback));
+    }
+    void publish_ballot_tag(BallotTag tag) override { routed_network_->publish_ballot_tag(tag); }
+
+   private:
+    SimulatedProcess& process_;
+    const std::unique_ptr<Network> routed_network_;
+  };
+
+  std::unique_ptr<Network> create_network(SimulatedProcess& process) override {
+    const bool is_client = &process == &client_process_;
+    const std::string host = is_client ? "client" : get_address_host(process.get_host_name());
+    proxies_.try_emplace(host, world_, host, config_.cluster_id);
+    auto network = std::make_unique<RoutedNetwork>(
+        process, std::shared_ptr<Network>(&process, [](Network*) {}),
+        [&process, host] {
+          std::vector<std::unique_ptr<Connection>> connections;
+          connections.push_back(process.connect(host + ":0", get_idle_handler()));
+          return connections;
+        },
+        RoutingOptions{.cluster_id = config_.cluster_id});
+    if (is_client) return network;
+    return std::make_unique<ReplicaNetwork>(process, std::move(network));
   }
 
-  void connect_to_followers() {
-    world_.run_for(2s);
-    read_counter();
-    world_.run_for(100ms);
+  void start_checked_cluster(size_t replica_count) {
+    start_cluster(replica_count);
+    increment_counter();
+    open_check();
+  }
+
+  // The first read gets the voters, and the second one opens the check.
+  void open_check() {
+    for (int index = 0; index < 2; ++index) {
+      world_.run_for(2s);
+      read_counter();
+    }
+    world_.run_for(10ms);
   }
 
   // Returns how many messages the primary sends its followers during 20 reads.
@@ -32,6 +92,12 @@ class BallotCheckTest : public TestCluster {
     for (int index = 0; index < 20; ++index) read_counter();
     return get_append_count() - start_count;
   }
+
+  TransactionResult execute_read() {
+    return execute(Minitransaction().read(0, 0, 8), {.timeout = 1s});
+  }
+
+  std::map<std::string, Proxy> proxies_;  // By host.
 };
 
 TEST_F(BallotCheckTest, PrimaryOfThreeSendsNoConfirmations) {
@@ -44,6 +110,65 @@ TEST_F(BallotCheckTest, PrimaryOfFiveSendsNoConfirmations) {
   EXPECT_LT(count_appends_of_reads(), 10);
 }
 
+TEST_F(BallotCheckTest, ReadNeedsNoStepOfAFollower) {
+  start_checked_cluster(3);
+  for (const size_t index : {1, 2}) get_replica(index).process->pause();
+  EXPECT_TRUE(execute_read().committed);
+}
+
+TEST_F(BallotCheckTest, IndirectReadNeedsNoStepOfAFollower) {
+  start_checked_cluster(3);
+  ASSERT_TRUE(execute(Minitransaction().write(0, 64, "data")).committed);
+  for (const size_t index : {1, 2}) get_replica(index).process->pause();
+  const ReadPointer counter = {.scale = 64};
+  const TransactionResult result =
+      execute(Minitransaction().read(0, 0, 8).read_indirect(0, counter, 4), {.timeout = 1s});
+  ASSERT_TRUE(result.committed);
+  EXPECT_EQ(result.reads[1], "data");
+}
+
+TEST_F(BallotCheckTest, QueuedReadsNeedNoStepOfAFollower) {
+  start_checked_cluster(3);
+  for (const size_t index : {1, 2}) get_replica(index).process->pause();
+  // Their cost exceeds the budget of a pass, so the primary keeps most of them encoded.
+  constexpr size_t kReadCount = 2000;
+  const SessionId session_id = coordinator_->create_session({});
+  size_t committed_count = 0;
+  for (size_t index = 0; index < kReadCount; ++index) {
+    coordinator_->execute(session_id, Minitransaction().read(0, 0, 8), {.timeout = 1s},
+                          [&](const TransactionResult& result) {
+                            EXPECT_EQ(result.attempt_count, 1);
+                            committed_count += result.committed;
+                          });
+  }
+  world_.run_for(2s);
+  EXPECT_EQ(committed_count, kReadCount);
+}
+
+TEST_F(BallotCheckTest, OneSilentProxyDelaysNoRead) {
+  start_checked_cluster(3);
+  for (const char* host : {"node0-1", "node0-2"}) {
+    proxies_.at(host).process.pause();
+    EXPECT_EQ(execute_read().attempt_count, 1);
+    proxies_.at(host).process.resume();
+  }
+}
+
+TEST_F(BallotCheckTest, PrimaryConfirmsReadsWhileBothProxiesAreSilent) {
+  start_checked_cluster(3);
+  for (const char* host : {"node0-1", "node0-2"}) proxies_.at(host).process.pause();
+  const TransactionResult result = execute_read();
+  EXPECT_TRUE(result.committed);
+  EXPECT_EQ(result.attempt_count, 2);
+  for (int index = 0; index < 50; ++index) {
+    EXPECT_EQ(execute_read().attempt_count, 1);
+    world_.run_for(100ms);
+  }
+  for (const char* host : {"node0-1", "node0-2"}) proxies_.at(host).process.resume();
+  open_check();
+  EXPECT_LT(count_appends_of_reads(), 10);
+}
+
 TEST_F(BallotCheckTest, SilentOrRestartedFollowerCausesNoError) {
   start_checked_cluster(3);
   for (const size_t index : {1, 2, 1}) {
@@ -53,29 +178,23 @@ TEST_F(BallotCheckTest, SilentOrRestartedFollowerCausesNoError) {
     EXPECT_EQ(read_counter(), 1);
     start_machine(get_replica(index));
     wait_until_healthy();
-    connect_to_followers();
+    open_check();
     EXPECT_LT(count_appends_of_reads(), 10);
   }
 }
 
-TEST_F(BallotCheckTest, PrimaryAloneAnswersNoRead) {
-  start_checked_cluster(3);
-  for (const size_t index : {1, 2}) get_replica(index).process->pause();
-  EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8), {.timeout = 1s}).status.ok());
-}
-
-TEST_F(BallotCheckTest, PrimaryConfirmsTheReadUnlessTheCheckedFollowerIsItsVoter) {
+TEST_F(BallotCheckTest, PrimaryConfirmsTheReadUnlessTheCheckedFollowersAreItsVoters) {
   start_checked_cluster(3);
   for (const size_t index : {1, 2}) {
     world_.get_network().block_link(get_replica(index).address, get_replica(0).address);
   }
   get_manager().kill();
-  // The followers still answer the client with the primary's ballot.
+  // The followers still publish the primary's ballot.
   world_.run_for(2 * replica_options_.follower_timeout);
-  EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8), {.timeout = 1s}).status.ok());
+  EXPECT_FALSE(execute_read().status.ok());
 }
 
-TEST_F(BallotCheckTest, ReplyOfADeposedPrimaryIsNotUsed) {
+SAFETY_RULE_TEST_F(BallotCheckTest, ReplyOfADeposedPrimaryIsNotUsed, SafetyRule::kFreshBallotTags) {
   start_checked_cluster(3);
   SimulatedNetwork& network = world_.get_network();
   for (const TestMachine* machine : {&get_manager(), &get_replica(1), &get_replica(2)}) {
@@ -95,9 +214,8 @@ TEST_F(BallotCheckTest, ChecksResumeAfterAFailover) {
   start_checked_cluster(3);
   get_replica(0).kill();
   increment_counter();
-  EXPECT_EQ(read_counter(), 2);
-  // The first follower that the client tries may be the dead one.
-  for (int index = 0; index < 2; ++index) connect_to_followers();
+  EXPECT_EQ(execute_read().attempt_count, 1);
+  open_check();
   EXPECT_LT(count_appends_of_reads(get_replica(1).get_status().is_serving ? 1 : 2), 10);
 }
 

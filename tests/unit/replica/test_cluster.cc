@@ -17,6 +17,7 @@ void TestMachine::kill() {
   manager.reset();
   store.reset();
   mount.reset();
+  network.reset();
   process.reset();
 }
 
@@ -61,7 +62,9 @@ void TestCluster::start_cluster(size_t replica_count, size_t node_count, size_t 
         {add_machine(fmt::format("manager{}:1", index), std::nullopt).address});
   }
   for (TestMachine& machine : machines_) start_machine(machine);
-  coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
+  client_network_ = create_network(client_process_);
+  coordinator_ = std::make_unique<Coordinator>(
+      config_, client_process_, client_network_ ? *client_network_ : client_process_);
   session_id_ = coordinator_->create_session(
       {.on_rollback = [this](const RollbackNotice&) { ++rollback_count_; }});
   wait_until_healthy();
@@ -90,8 +93,10 @@ void TestCluster::start_machine(TestMachine& machine) {
   const auto on_fatal_error = [&machine](const Status& error) { machine.fatal_error = error; };
   Status status;
   if (machine.node_id) {
+    machine.network = create_network(process);
+    Network& network = machine.network ? *machine.network : process;
     machine.replica = std::make_unique<Replica>(config_, *machine.node_id, machine.address, 1,
-                                                process, process, *machine.mount, replica_options_);
+                                                process, network, *machine.mount, replica_options_);
     status = machine.replica->start(on_fatal_error);
   } else {
     machine.store = create_file_state_store(process, *machine.mount);

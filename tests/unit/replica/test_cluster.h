@@ -33,6 +33,7 @@ struct TestMachine {
   SimulatedDisk disk;
   Status fatal_error;
   std::unique_ptr<SimulatedProcess> process;
+  std::unique_ptr<Network> network;  // Null if the server uses `process`.
   std::unique_ptr<Disk> mount;
   std::unique_ptr<StateStore> store;
   std::unique_ptr<Manager> manager;
@@ -46,6 +47,9 @@ class TestCluster : public testing::Test {
   static constexpr Duration kTimeout = 30s;
 
   TestCluster();
+
+  // Returns nullptr if `process` has no proxy.
+  virtual std::unique_ptr<Network> create_network(SimulatedProcess& /*process*/) { return nullptr; }
 
   // Starts everything and waits until it is healthy. The first manager leads, and the machines of
   // the standbys follow the replicas.
@@ -100,6 +104,7 @@ class TestCluster : public testing::Test {
   ManagerOptions manager_options_;
   std::deque<TestMachine> machines_;
   SimulatedProcess client_process_{world_, "client"};
+  std::unique_ptr<Network> client_network_;
   std::unique_ptr<Coordinator> coordinator_;
   SessionId session_id_ = 0;
   size_t rollback_count_ = 0;

@@ -102,6 +102,7 @@ const std::map<std::string, std::string> kProfilesByRule = {
     {"durable_failures", "rollback"},
     {"replicate_before_reply", "deposed_primary"},
     {"read_confirmation", "stopped_clocks"},
+    {"fresh_ballot_tags", "stopped_clocks"},
     {"best_log_election", "elections"},
     {"catch_up_before_quorum", "elections"},
     {"ballot_confirmation", "manager_state"},

@@ -20,17 +20,30 @@ ReplyTiming get_reply_timing(const Request& request, ParticipantStatistics& stat
       request.arrival_time};
 }
 
-bool is_confirmed_by_client(const Request& request, const ReplicatedLog& log) {
-  const Prepare& prepare = request.prepare;
-  return !prepare.checked_incarnations.empty() && !prepare.is_update && !request.is_distributed() &&
-         log.forms_majority_with(prepare.checked_incarnations);
+bool is_local_read(const Request& request) {
+  return !request.prepare.is_update && !request.is_distributed();
+}
+
+// Returns false if the primary must confirm the reply to `request`. Call it once per reply.
+bool accept_client_check(const Request& request, PrimaryContext& context) {
+  const uint64_t checked_id = request.prepare.checked_voter_set_id;
+  const bool is_accepted =
+      checked_id != 0 && is_local_read(request) && checked_id == context.log.get_voter_set_id();
+  context.statistics.proxy_confirmed_read_count += is_accepted;
+  return is_accepted;
+}
+
+void report_voter_set(InboundConnection& connection, const ReplicatedLog& log) {
+  const uint64_t id = log.get_voter_set_id();
+  if (std::exchange(connection.reported_voter_set_id, id) == id) return;
+  connection.get_channel().send(VoterSet{id, log.get_voters()});
 }
 
 ReplyCondition get_success_condition(const Request& request, PrimaryContext& context) {
-  return {.await_persistence = request.prepare.await_persistence,
-          .await_confirmation =
-              !request.prepare.is_update && !is_confirmed_by_client(request, context.log),
-          .timing = get_reply_timing(request, context.statistics)};
+  return {
+      .await_persistence = request.prepare.await_persistence,
+      .await_confirmation = !request.prepare.is_update && !accept_client_check(request, context),
+      .timing = get_reply_timing(request, context.statistics)};
 }
 
 }  // namespace
@@ -69,6 +82,7 @@ Request* Executor::decode_prepare(InboundConnection& connection, const MessageBo
     return nullptr;
   }
   replies_.record_start_time(connection, prepare.start_time);
+  if (is_local_read(request)) report_voter_set(connection, context_.log);
   return &request;
 }
 
@@ -322,7 +336,7 @@ void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
   const bool is_urgent = request.is_distributed();
   replies_.send_reply(request.token, std::move(reply),
                       {.await_persistence = prepare.await_persistence && !is_urgent,
-                       .await_confirmation = !is_confirmed_by_client(request, context_.log),
+                       .await_confirmation = !accept_client_check(request, context_),
                        .timing = get_reply_timing(request, context_.statistics)});
   ++context_.statistics.failed_compare_count;
   finish_request(request);

@@ -76,6 +76,7 @@ class InboundConnection final : private ConnectionHandler {
 
   // The highest persisted LSN that a message on this connection has carried.
   Lsn reported_lsn = 0;
+  uint64_t reported_voter_set_id = 0;
   // The memory of its replies in the ReplyQueue.
   size_t held_reply_bytes = 0;
   TimePoint last_message_time;                          // Part of a large message counts too.

@@ -1,0 +1,37 @@
+// A client's end of a QuorumCheck: a stream that ends in its proxy. Each data frame is one
+// sequence, a request toward the proxy and a confirmation toward the client.
+#pragma once
+
+#include "links/link.h"
+
+namespace minitx {
+
+class QuorumCheckStream final : public QuorumCheck, public LinkStream {
+ public:
+  QuorumCheckStream(Link& link, const CheckRequest& request, QuorumCheckHandler& handler)
+      : handler_(handler) {
+    link.open_check(*this, request);
+  }
+  ~QuorumCheckStream() override {
+    if (get_link() != nullptr) get_link()->close_stream(*this, {});
+  }
+
+  void request_confirmation(uint64_t sequence) override {
+    if (get_link() != nullptr) get_link()->send_sequence(*this, sequence);
+  }
+
+ private:
+  bool handle_data(ByteView payload) override {
+    const std::optional<uint64_t> sequence = decode<uint64_t>(payload);
+    if (sequence) handler_.handle_confirmation(*sequence);
+    return sequence.has_value();
+  }
+  bool handle_credit(uint32_t /*credit_bytes*/) override { return false; }
+  void handle_end(const Status& /*reason*/) override { handler_.handle_check_failure(); }
+  ByteView peek_output() override { return {}; }
+  void consume_output(size_t /*size*/) override {}
+
+  QuorumCheckHandler& handler_;
+};
+
+}  // namespace minitx

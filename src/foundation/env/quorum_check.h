@@ -1,0 +1,52 @@
+// How a client learns from the proxies that a node's followers have promised no later ballot (S13).
+// docs/replication.md describes the exchange.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace minitx {
+
+// Names one replica process and the highest ballot that it has promised. 0 matches nothing.
+using BallotTag = uint64_t;
+
+// `incarnation` is random, and constant while the replica's process runs.
+constexpr BallotTag make_ballot_tag(uint64_t incarnation, Ballot ballot) {
+  return incarnation + ballot;
+}
+
+struct Voter {
+  std::string address;
+  BallotTag tag = 0;
+  MINITX_FIELDS(address, tag)
+};
+
+// Any `required_count` of `voters` form a majority with their primary.
+struct Quorum {
+  uint32_t required_count = 0;
+  std::vector<Voter> voters;
+  MINITX_FIELDS(required_count, voters)
+};
+
+// Each method may destroy the QuorumCheck.
+class QuorumCheckHandler {
+ public:
+  virtual ~QuorumCheckHandler() = default;
+  // Enough voters had their tags after the request with `sequence`, which covers earlier requests.
+  virtual void handle_confirmation(uint64_t sequence) = 0;
+  // The last call: too few voters have their tags, or a proxy on the way has failed.
+  virtual void handle_check_failure() = 0;
+};
+
+// Opening a check is a request with sequence 0. The destructor suppresses further handler calls.
+class QuorumCheck {
+ public:
+  virtual ~QuorumCheck() = default;
+  // Call it before a message is appended to the connection that opened the check. The confirmation
+  // may wait for that connection's next input, so that both cost one wake-up. `sequence` must grow.
+  virtual void request_confirmation(uint64_t sequence) = 0;
+};
+
+}  // namespace minitx
