@@ -59,4 +59,4 @@ option 2 also doubles the messages that pass the clients' proxies. Loopback show
 
 ## Decision
 
-The setting is off until a measurement on a dense cluster shows a gain. Not built: one request for all the nodes whose followers share a host.
+The setting stayed off, and 900511b has its code. [Reads that the proxies confirm](proxy-confirmed-reads.md) have replaced it.
