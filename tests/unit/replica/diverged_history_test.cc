@@ -187,6 +187,7 @@ class DivergedHistoryTest : public RecoveryCluster,
     abandoned_disk_ = get_replica(1).disk.take_snapshot();
     start_history(snapshots);
     EXPECT_TRUE(execute(Minitransaction().add(0, 0, 100)).committed);
+    wait_until_synced(0);
     get_replica(1).kill();
     get_replica(1).disk.restore_snapshot(abandoned_disk_);
   }

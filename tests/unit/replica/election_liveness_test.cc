@@ -120,8 +120,10 @@ TEST_F(ElectionLivenessTest, StoppingPrimaryServesUntilTheNextBallotIsStored) {
   start_cluster(3);
   get_manager().disk.stall_for(2s);
   const auto has_successor = std::make_shared<std::optional<bool>>();
-  get_replica(0).replica->stop(
-      [this, has_successor] { *has_successor = get_replica(1).get_status().is_serving; });
+  get_replica(0).replica->stop([this, has_successor] {
+    *has_successor =
+        get_replica(1).get_status().is_serving || get_replica(2).get_status().is_serving;
+  });
   world_.run_for(1s);
   EXPECT_TRUE(get_replica(0).get_status().is_serving);
   get_manager().kill();

@@ -9,6 +9,11 @@ void RecoveryCluster::replace_client() {
   session_id_ = coordinator_->create_session({});
 }
 
+void RecoveryCluster::wait_until_synced(size_t replica_index, NodeId node_id) {
+  const Lsn lsn = get_replica(0, node_id).get_status().last_lsn;
+  wait_until([&] { return get_replica(replica_index, node_id).get_status().synced_lsn >= lsn; });
+}
+
 void RecoveryCluster::kill_replicas() {
   for (TestMachine& machine : machines_) {
     if (machine.node_id) machine.kill();

@@ -13,6 +13,9 @@ class RecoveryCluster : public TestCluster {
 
   void replace_client();
   void kill_replicas();
+  // Waits until the replica has synced what replica 0 of its node has now. A durable update may be
+  // on any two disks, also without that of the primary.
+  void wait_until_synced(size_t replica_index, NodeId node_id = 0);
   // Restarts the three replicas of node 0, all but one on an empty disk.
   void lose_disks_except(size_t survivor_index);
   void restart_on_snapshot(TestMachine& machine, const SimulatedDisk::Snapshot& snapshot);

@@ -20,6 +20,7 @@ class ReturningDisksTest : public RecoveryCluster {
       const TransactionResult result = execute(Minitransaction().add(0, 0, 1).add(1, 0, 1));
       ASSERT_TRUE(result.committed && result.durable);
     }
+    for (const NodeId node_id : {0, 1}) wait_until_synced(0, node_id);
   }
 
   // The manager and both nodes have stored the persisted LSNs on return.

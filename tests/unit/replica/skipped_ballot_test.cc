@@ -12,12 +12,6 @@ class SkippedBallotTest : public RecoveryCluster, public testing::WithParamInter
       restart_on_snapshot(machines_[index], snapshots[index]);
     }
   }
-
-  // Replica 0 is the primary.
-  void wait_until_synced(size_t replica_index) {
-    const Lsn lsn = get_replica(0).get_status().last_lsn;
-    wait_until([&] { return get_replica(replica_index).get_status().synced_lsn >= lsn; });
-  }
 };
 
 TEST_P(SkippedBallotTest, AbandonedDiskWithHigherBallotTruncatesNoDurableUpdate) {
