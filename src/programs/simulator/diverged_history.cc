@@ -25,11 +25,14 @@ class DivergedHistory : FaultScript {
     const std::string chosen_address = replicas[(index + 1) % replicas.size()]->get_address();
     save_cluster();
     continue_history();
+    const Ballot abandoned_ballot = get_node_status(node_id).ballot;
     const Snapshots abandoned_disks = take_snapshots(returning_hosts);
     revert_cluster();
     continue_history();
 
     spdlog::debug("return an abandoned history on {}", returning_hosts[0]->get_name());
+    const LogEnd current_end = find_log_end(node_id);
+    const Ballot last_ballot = std::max(abandoned_ballot, get_node_status(node_id).ballot);
     save_cluster();
     restore_snapshots(returning_hosts, abandoned_disks);
     state_.report_violation(
@@ -43,11 +46,60 @@ class DivergedHistory : FaultScript {
                node.wait_kind == WaitKind::kOldCopies;
       });
     };
-    if (wait_until(has_stopped, kDetectionTimeout)) revert_cluster();
+    if (wait_until(has_stopped, kDetectionTimeout)) {
+      // The revert hides from the other checkers what `node_id` does while another node waits.
+      wait_until(
+          [&] {
+            return get_node_status(node_id).needs_operator ||
+                   find_next_entry(node_id, last_ballot) != nullptr;
+          },
+          kDetectionTimeout);
+      check_continuation(find_next_entry(node_id, last_ballot), current_end);
+      revert_cluster();
+    }
     start_cluster();
   }
 
  private:
+  // The highest LSNs of a node's running replicas.
+  struct LogEnd {
+    Lsn persisted_lsn = 0;
+    Lsn last_lsn = 0;
+  };
+
+  LogEnd find_log_end(NodeId node_id) {
+    LogEnd end;
+    for (const auto& host : cluster_.get_replicas(node_id)) {
+      if (host->get_replica() == nullptr) continue;
+      const ReplicaStatus status = host->get_replica()->get_status();
+      end = {std::max(end.persisted_lsn, status.persisted_lsn),
+             std::max(end.last_lsn, status.last_lsn)};
+    }
+    return end;
+  }
+
+  // Returns the first failure entry of `node_id` above `ballot`, or nullptr.
+  const FailureEntry* find_next_entry(NodeId node_id, Ballot ballot) const {
+    const Manager* leader = find_leader();
+    if (leader == nullptr) return nullptr;
+    const auto entries = leader->get_failure_log().get_entries_after(0);
+    const auto found = std::ranges::find_if(entries, [&](const FailureEntry& entry) {
+      return entry.node_id == node_id && entry.ballot > ballot;
+    });
+    return found == entries.end() ? nullptr : &*found;
+  }
+
+  void check_continuation(const FailureEntry* entry, const LogEnd& end) {
+    if (entry == nullptr || get_lsn_index(end.persisted_lsn) == 0 ||
+        (entry->end_lsn >= end.persisted_lsn && entry->end_lsn <= end.last_lsn)) {
+      return;
+    }
+    state_.report_violation(make_violation(
+        "continued_past_loss",
+        fmt::format("node_id={} end_lsn={:#x} persisted_lsn={:#x} last_lsn={:#x}", entry->node_id,
+                    entry->end_lsn, end.persisted_lsn, end.last_lsn)));
+  }
+
   void stop_cluster() {
     crash_hosts(clients_.get_hosts());
     crash_hosts(cluster_.get_hosts());
