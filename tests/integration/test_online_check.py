@@ -92,6 +92,21 @@ def test_check_reads_the_checkpoint_and_leaves_no_file(start_cluster, tmp_path):
     wait_until(lambda: not list(directory.iterdir()), "the removal of the snapshot")
 
 
+def test_snapshot_stores_no_zero_pages(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("fs", "format")
+    # Each of the 15 groups gets one byte in a free block.
+    offsets = [(index + 2) * GROUP_BYTES - 8192 for index in range(15)]
+    cluster.run("exec", *[f"write 0 {offset} hex:01" for offset in offsets])
+    cluster.run("backup", "--output", tmp_path / "backup")
+    with subprocess.Popen([MINITX, "fs", "check", "--backup", tmp_path / "backup"]) as process:
+        os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+        with open(f"/proc/{process.pid}/io") as file:
+            counters = dict(line.split(": ") for line in file)
+    assert process.returncode == 0
+    assert int(counters["wchar"]) < 1 << 20
+
+
 def test_check_rejects_bad_directories(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1, replica_count=1)
     cluster.run("fs", "format")

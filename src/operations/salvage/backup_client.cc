@@ -1,6 +1,7 @@
 #include "salvage/backup_client.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <thread>
 
@@ -154,6 +155,20 @@ std::unique_ptr<Session> BackupClient::create_session(SessionOptions /*options*/
   return std::make_unique<BackupSession>(*this);
 }
 
+// Leaves holes for the pages of `chunk` that have only zeros. A file system's first inodes are
+// spread over all chunks.
+Status write_nonzero_pages(TemporaryFile& file, uint64_t offset, ByteView chunk) {
+  static constexpr std::array<char, kDiskBlockBytes> kZeros = {};
+  for (size_t begin = 0, end = 0; begin < chunk.size(); begin = end += kDiskBlockBytes) {
+    while (end < chunk.size() &&
+           !ByteView(kZeros.data(), kZeros.size()).starts_with(chunk.substr(end, kZeros.size()))) {
+      end += kDiskBlockBytes;
+    }
+    MINITX_RETURN_IF_ERROR(file.write_bytes(offset + begin, chunk.substr(begin, end - begin)));
+  }
+  return {};
+}
+
 Status recover_node(const NodePlan& plan, const std::string& node_directory, TemporaryFile& file,
                     const ByteCounter& count_bytes) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
@@ -162,7 +177,7 @@ Status recover_node(const NodePlan& plan, const std::string& node_directory, Tem
   for (uint32_t index = 0; index * image->get_chunk_bytes() < image->get_size(); ++index) {
     if (!image->has_data(index)) continue;
     MINITX_ASSIGN_OR_RETURN(const ByteView chunk, image->read_chunk(index));
-    MINITX_RETURN_IF_ERROR(file.write_bytes(index * image->get_chunk_bytes(), chunk));
+    MINITX_RETURN_IF_ERROR(write_nonzero_pages(file, index * image->get_chunk_bytes(), chunk));
     count_bytes(chunk.size());
   }
   return {};
