@@ -43,6 +43,12 @@ An independent model-run test reverted the memory and the files of real processe
 | A revert ends the primary's connections, so a check in `Hello` suffices. | That holds only if the kernel is reverted too. A connected client read old bytes after its own durable updates. | Messages have sequence numbers, and a repeated one ends the connection. |
 | A replica knows whether its branch has persisted records. | A restart forgets the last 5 s of that. `status` then advised returning the other disk, which would have hidden the loss. | Synced records count, unless the copy is their author's and has followers. |
 
+## A false stop
+
+One simulator seed in tens of thousands stopped a node with `data_loss`, although nothing was reverted. A follower had reported a position after its last checkpoint, restarted, found that checkpoint
+damaged, and imported the primary's, all before a manager had answered it. It kept the pins of its old checkpoint, which lack that position, and no longer had its digest. So it concluded that it had never reported it.
+Restored pins are valid only together with the log after their checkpoint. Until the first answer, an import therefore drops them, and a new checkpoint omits them.
+
 ## Cost
 
 No message and no sync. Each replica hashes each record once more. A batch carries 5 more bytes, and the first reply after an advance of the persisted LSN up to 10, for one more SipHash.

@@ -37,7 +37,8 @@ struct ForkDetector::StoredState {
 };
 
 Bytes ForkDetector::serialize_state(Lsn persisted_lsn) const {
-  return encode(StoredState{digests_.copy_runs(persisted_lsn), replica_id_, pins_});
+  return encode(StoredState{digests_.copy_runs(persisted_lsn), replica_id_,
+                            are_pins_partial_ ? Pins{} : pins_});
 }
 
 Status ForkDetector::restore_state(ByteView state) {
@@ -49,6 +50,9 @@ Status ForkDetector::restore_state(ByteView state) {
   digests_ = LogDigests(stored.runs);
   if (!has_reported_ && stored.replica_id == replica_id_) {
     pins_ = std::move(stored.pins);
+    are_pins_partial_ = true;
+  } else if (std::exchange(are_pins_partial_, false)) {
+    pins_ = {};
   }
   return {};
 }
@@ -102,6 +106,7 @@ void ForkDetector::check_persisted_positions(std::span<const PersistedPosition> 
   if (conflict_lsn_ != 0) return;
   // A restart forgets the pins after the checkpoint, which the next checkpoint must not hide.
   pins_.start_lsn = is_voter ? std::max(pins_.start_lsn, answered_lsn) : Pins::kUnknownLsn;
+  are_pins_partial_ = false;
   std::erase_if(pins_.positions,
                 [&](const LogPosition& pin) { return pin.lsn <= pins_.start_lsn; });
   // The manager may receive these after it has sent `positions`.

@@ -55,6 +55,9 @@ class ForkDetector {
   const ReplicaId replica_id_;
   LogDigests digests_;
   Pins pins_;
+  // pins_ is from a checkpoint, and lacks what the earlier process reported after that. It is valid
+  // only with the digests of that checkpoint's log, until the managers have answered.
+  bool are_pins_partial_ = false;
   bool has_reported_ = false;
   bool is_author_ = false;
   Lsn conflict_lsn_ = 0;

@@ -52,6 +52,7 @@ TEST_F(AbandonedTermTest, ClientStopsANodeThatResumedFromTwoOldDisks) {
                                 get_replica(1).disk.take_snapshot()};
   get_manager().kill();
   increment_counter();
+  wait_until_synced(2);
   kill_replicas();
   start_machine(get_manager());
   for (const size_t index : {0, 1}) {
