@@ -1,5 +1,6 @@
 #include "runtime/worker_pool.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
@@ -14,7 +15,7 @@ WorkerPool::~WorkerPool() {
   }
   for (const auto& worker : workers_) {
     worker->condition.notify_one();
-    worker->thread.join();
+    if (worker->thread.joinable()) worker->thread.join();
   }
 }
 
@@ -26,7 +27,7 @@ void WorkerPool::submit_task(Task task, TaskPriority priority) {
     tasks_.push_back(std::move(task));
   }
   if (idle_workers_.empty()) {
-    if (workers_.size() < max_thread_count_) start_worker();
+    if (thread_count_ < max_thread_count_) start_worker();
     return;
   }
   Worker* worker = idle_workers_.back();
@@ -37,25 +38,31 @@ void WorkerPool::submit_task(Task task, TaskPriority priority) {
 }
 
 void WorkerPool::start_worker() {
-  Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
+  // No Worker is destroyed, because submit_task notifies it without the lock.
+  const auto unused = std::ranges::find(workers_, false, &Worker::is_running);
+  Worker& worker =
+      unused != workers_.end() ? **unused : *workers_.emplace_back(std::make_unique<Worker>());
+  if (worker.thread.joinable()) worker.thread.join();
   auto thread = start_background_thread("minitx-worker", [this, &worker] { run_worker(worker); });
   if (thread.ok()) {
     worker.thread = *std::move(thread);
+    worker.is_running = true;
+    ++thread_count_;
     return;
   }
   // The running workers take the task.
-  workers_.pop_back();
-  MINITX_CHECK(!workers_.empty(), "{}", thread.status().message());
+  MINITX_CHECK(thread_count_ > 0, "{}", thread.status().message());
 }
 
 void WorkerPool::run_worker(Worker& worker) {
   std::unique_lock lock(mutex_);
   while (!tasks_.empty() || !is_stopping_) {
     if (tasks_.empty()) {
-      worker.is_idle = true;
-      idle_workers_.push_back(&worker);
-      worker.condition.wait(lock, [&] { return !worker.is_idle || is_stopping_; });
-      continue;
+      if (wait_for_task(worker, lock)) continue;
+      std::erase(idle_workers_, &worker);
+      worker.is_running = false;
+      --thread_count_;
+      return;
     }
     Task task = std::move(tasks_.front());
     tasks_.pop_front();
@@ -64,6 +71,16 @@ void WorkerPool::run_worker(Worker& worker) {
     std::exchange(task, nullptr)();
     lock.lock();
   }
+}
+
+bool WorkerPool::wait_for_task(Worker& worker, std::unique_lock<std::mutex>& lock) {
+  worker.is_idle = true;
+  idle_workers_.push_back(&worker);
+  const auto is_woken = [&] { return !worker.is_idle || is_stopping_; };
+  if (thread_count_ > 1 && worker.condition.wait_for(lock, idle_timeout_, is_woken)) return true;
+  if (thread_count_ > 1) return false;
+  worker.condition.wait(lock, is_woken);
+  return true;
 }
 
 OperationGroup::~OperationGroup() {

@@ -17,10 +17,13 @@ namespace minitx {
 
 enum class TaskPriority : uint8_t { kNormal, kHigh };
 
-// Starts threads on demand. They block every signal. Callers bound the number of queued tasks.
+// Starts threads on demand, and ends all but one after `idle_timeout` without a task, since every
+// thread takes one of the machine's process ids. The threads block every signal. Callers bound the
+// number of queued tasks.
 class WorkerPool {
  public:
-  explicit WorkerPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  explicit WorkerPool(size_t max_thread_count, Duration idle_timeout = 500ms)
+      : max_thread_count_(max_thread_count), idle_timeout_(idle_timeout) {}
   // Waits for every submitted task.
   ~WorkerPool();
 
@@ -31,17 +34,22 @@ class WorkerPool {
   struct Worker {
     std::condition_variable condition;
     bool is_idle = false;
+    bool is_running = false;
     std::thread thread;
   };
 
   void start_worker();
   void run_worker(Worker& worker);
+  // Returns false if the worker must exit.
+  bool wait_for_task(Worker& worker, std::unique_lock<std::mutex>& lock);
 
   const size_t max_thread_count_;
+  const Duration idle_timeout_;
   std::mutex mutex_;
   std::deque<Task> tasks_;
   ptrdiff_t high_priority_task_count_ = 0;  // A prefix of tasks_.
   std::vector<std::unique_ptr<Worker>> workers_;
+  size_t thread_count_ = 0;  // Of the running workers.
   // A stack, so that consecutive tasks run on the thread whose caches are warm.
   std::vector<Worker*> idle_workers_;
   bool is_stopping_ = false;
