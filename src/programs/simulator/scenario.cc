@@ -78,6 +78,7 @@ ReplicaOptions generate_replica_options(Random& random) {
   options.lazy_record_delay = random.draw_choice<Duration>({1ms, 5ms, 30ms});
   options.in_memory_replica_count = random.draw_choice<uint32_t>({0, 1, 2, 3});
   options.eviction_delay = random.draw_choice<Duration>({1ms, 200ms, 30s});
+  options.max_primary_unloaded_bytes = 0;
   options.storage = generate_storage_options(random);
   if (random.draw_chance(0.5)) {
     options.max_unpersisted_bytes = draw_block_bytes(random, {4, 1024});

@@ -65,9 +65,11 @@ struct Report {
   // The number of managers that answer the replica's probes, or 0 if there is only one manager.
   uint32_t answering_manager_count = 0;
   Exclusion exclusion;  // Only of a primary.
+  // Requests would wait for the disk; see ReplicaOptions::max_primary_unloaded_bytes.
+  bool lacks_image = false;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
                 reaches_follower_majority, last_position, persisted_position, checked_positions,
-                conflict_lsn, watermark_lsn, answering_manager_count, exclusion)
+                conflict_lsn, watermark_lsn, answering_manager_count, exclusion, lacks_image)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.

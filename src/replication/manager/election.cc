@@ -173,7 +173,8 @@ size_t choose_primary(const RecoveryEvidence& evidence, const CopyStates& copies
     const bool is_suspect = evidence.election && evidence.election->suspect_index == index;
     return std::tuple(is_candidate(status, copies[index]),
                       has_best_log(evidence, copies, quorum, index), !status.is_stopping,
-                      !status.declines_promotion, -failure_count, !is_suspect, log_rank);
+                      !status.declines_promotion, -failure_count, !is_suspect,
+                      !evidence.replicas[index].report->lacks_image, log_rank);
   };
   size_t best_index = 0;
   for (size_t index = 1; index < copies.size(); ++index) {

@@ -329,6 +329,8 @@ void NodeSupervisor::consider_hand_over(std::optional<size_t> primary_index) {
   if (host_.is_stopping()) return failback_policy_.cancel_delay();
   if (is_hand_over_requested(primary_index)) {
     request_hand_over();
+  } else if (primary_index && has_successor_in_memory(replicas_[*primary_index].report)) {
+    if (request_hand_over()) image_hand_over_ballot_ = get_issued_ballot();
   } else if (!primary_index || !can_fail_back(replicas_[*primary_index].report)) {
     failback_policy_.cancel_delay();
   } else if (failback_policy_.continue_delay() && request_hand_over()) {
@@ -360,6 +362,19 @@ bool NodeSupervisor::is_hand_over_requested(std::optional<size_t> primary_index)
     return view.report.requests_hand_over && view.report.status.has_primary &&
            view.report.status.ballot == get_stored_ballot();
   });
+}
+
+// A replica without its image wins an election if it has the longest log. Once a follower has that
+// log too, a second election is much faster than the load.
+bool NodeSupervisor::has_successor_in_memory(const Report& primary) const {
+  const Ballot ballot = primary.status.ballot;
+  const auto is_successor = [ballot](const ReplicaView& view) {
+    const ReplicaStatus& status = view.report.status;
+    return is_following(status) && get_lsn_ballot(status.last_lsn) == ballot &&
+           !status.declines_promotion && !view.report.lacks_image;
+  };
+  return primary.status.is_serving && primary.lacks_image && ballot != image_hand_over_ballot_ &&
+         std::ranges::any_of(replicas_, is_successor);
 }
 
 // From the resignation until the failure entry, the node serves only if the managers keep a leader.

@@ -123,9 +123,10 @@ class NodeSupervisor {
   void await_grace_period();
   void promote_replica(size_t index);
   void append_failure_entry(size_t primary_index);
-  // Starts the hand-over that the primary's disk or the failback policy asks for.
+  // Starts the hand-over that the primary's disk, its image or the failback policy asks for.
   void consider_hand_over(std::optional<size_t> primary_index);
   bool is_hand_over_requested(std::optional<size_t> primary_index) const;
+  bool has_successor_in_memory(const Report& primary) const;
   bool can_fail_back(const Report& primary) const;
 
   const NodeId node_id_;
@@ -160,6 +161,8 @@ class NodeSupervisor {
   // The number of promotions since the last failure entry.
   uint32_t attempt_count_ = 0;
   TimePoint quorum_poll_time_;
+  // Of the last hand-over to a successor in memory. Its winner keeps the role, whatever its image.
+  Ballot image_hand_over_ballot_ = 0;
   FailbackPolicy failback_policy_;
   // Ends the present phase of election_: the resignation, the grace period or the promotion.
   Timer election_timer_;

@@ -22,6 +22,10 @@ Lsn find_end_lsn(const Log& log) {
   return found == ends.rend() ? 0 : *found;
 }
 
+bool lacks_image(LocalCopy& copy, const ReplicaOptions& options) {
+  return copy.get_storage().get_statistics().unloaded_bytes > options.max_primary_unloaded_bytes;
+}
+
 KnownLsn get_known_lsn(const NodeState& state, NodeId node_id) {
   const std::map<NodeId, Lsn>& losses = state.get_durability().get_data_losses();
   const auto loss = losses.find(node_id);
@@ -96,6 +100,7 @@ bool ReplicaCore::handle_message(const HandOver& hand_over) {
   if (primary_ && hand_over.ballot == ballot_) {
     start_hand_over(is_stopping_                     ? "it is stopping"
                     : primary_->requests_hand_over() ? "its disk is full or stalled"
+                    : lacks_image(copy_, options_)   ? "its image is not in memory"
                                                      : "the preferred replica is back");
   }
   return true;
@@ -268,7 +273,7 @@ Report ReplicaCore::create_report() {
       participant_ &&
       ((!copy_.is_disk_healthy() && !copy_.get_storage().get_write_status().ok()) ||
        scheduler_.get_time() - primary_->get_oldest_unpersisted_time() >= kMaxDurabilityLag);
-  // A load postpones the failback. In an election, a partial image is better than one on disk.
+  // A load postpones the failback. An election ranks it by Report::lacks_image.
   const bool awaits_load = follower_.has_primary() && copy_.is_loading_image();
   status.is_stopping = is_stopping_;
   status.declines_promotion =
@@ -303,6 +308,7 @@ Report ReplicaCore::create_report() {
       primary_ ? primary_->requests_hand_over() : follower_.is_hand_over_requested();
   report.reaches_follower_majority = follower_prober_.has_majority();
   if (primary_) report.exclusion = primary_->get_exclusion();
+  report.lacks_image = lacks_image(copy_, options_);
   report.answering_manager_count = manager_.count_answering_managers();
   return report;
 }

@@ -61,6 +61,9 @@ struct ReplicaOptions {
   std::optional<uint32_t> in_memory_replica_count;
   // A former primary keeps its image in memory this long, since it may be elected again.
   Duration eviction_delay = 30s;
+  // A primary with more of its image on disk hands over to a follower that has it in memory. Less
+  // than this loads about as fast as a hand-over completes.
+  uint64_t max_primary_unloaded_bytes = uint64_t{32} << 20;
 
   StorageOptions storage;
 };

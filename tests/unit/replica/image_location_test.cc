@@ -30,6 +30,15 @@ class ImageLocationTest : public TestCluster {
   bool is_primary(size_t replica_index) {
     return get_replica(replica_index).get_status().is_serving;
   }
+
+  // Fails the primary while only the third replica, which never loads its image, has its whole log.
+  void fail_primary_while_second_replica_lags() {
+    replica_options_.storage.background_load_delay = 1h;
+    start_with_data(/*manager_count=*/3);
+    world_.get_network().block_link(get_replica(0).address, get_replica(1).address);
+    increment_counter();
+    get_replica(0).kill();
+  }
 };
 
 TEST_F(ImageLocationTest, ByDefaultAMajorityIsInMemoryAndHoldsTheSuccessor) {
@@ -40,6 +49,46 @@ TEST_F(ImageLocationTest, ByDefaultAMajorityIsInMemoryAndHoldsTheSuccessor) {
   get_replica(0).lose_power();
   increment_counter();
   EXPECT_TRUE(is_primary(1));
+}
+
+TEST_F(ImageLocationTest, PrimaryOnDiskHandsOverToAFollowerInMemory) {
+  replica_options_.max_primary_unloaded_bytes = 0;
+  fail_primary_while_second_replica_lags();
+  const Ballot start_ballot = get_replica(2).get_status().ballot;
+  world_.run_for(1s);
+  EXPECT_TRUE(is_primary(1));
+  EXPECT_EQ(read_counter(), 2);
+  world_.run_for(10s);
+  EXPECT_EQ(get_replica(1).get_status().ballot, start_ballot + 2);
+}
+
+TEST_F(ImageLocationTest, PrimaryWithASmallImageOnDiskKeepsItsRole) {
+  fail_primary_while_second_replica_lags();
+  world_.run_for(10s);
+  EXPECT_TRUE(is_primary(2));
+}
+
+TEST_F(ImageLocationTest, PrimaryOnDiskKeepsItsRoleIfNoFollowerIsInMemory) {
+  replica_options_.max_primary_unloaded_bytes = 0;
+  replica_options_.in_memory_replica_count = 1;
+  fail_primary_while_second_replica_lags();
+  world_.run_for(10s);
+  EXPECT_TRUE(is_primary(2));
+}
+
+TEST_F(ImageLocationTest, ElectionAmongEqualLogsPrefersAnImageInMemory) {
+  replica_options_.max_primary_unloaded_bytes = 0;
+  replica_options_.in_memory_replica_count = 3;
+  start_with_data();
+  replica_options_.storage.background_load_delay = 1h;
+  get_replica(1).kill();
+  start_machine(get_replica(1));
+  wait_until_healthy();
+  const Ballot start_ballot = get_replica(2).get_status().ballot;
+  get_replica(0).kill();
+  world_.run_for(10s);
+  EXPECT_TRUE(is_primary(2));
+  EXPECT_EQ(get_replica(2).get_status().ballot, start_ballot + 1);
 }
 
 TEST_F(ImageLocationTest, PromotedFollowerLoadsAndEvictsAfterItsTerm) {
