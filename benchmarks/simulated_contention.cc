@@ -37,6 +37,7 @@ void add_options(CLI::App& app, ContentionOptions& options) {
   add_duration_option(app, "--duration-ms", options.duration, 1ms);
   add_duration_option(app, "--recovery-ms", options.recovery_duration, 1ms);
   add_duration_option(app, "--sync-us", options.sync_latency, 1us);
+  add_duration_option(app, "--message-cpu-us", options.message_cpu_time, 1us);
 }
 
 }  // namespace

@@ -61,6 +61,7 @@ void ContentionLoad::start_clients() {
   for (TestMachine& machine : machines_) {
     machine.disk.get_options().sync_latency = {options_.sync_latency * 9 / 10,
                                                options_.sync_latency * 11 / 10};
+    machine.process->set_cpu_costs({.per_message = options_.message_cpu_time});
   }
   while (clients_.size() < options_.client_count) {
     clients_.emplace_back(world_, config_, clients_.size());

@@ -40,6 +40,7 @@ struct ContentionOptions {
   Duration duration = 200ms;
   Duration recovery_duration{};
   Duration sync_latency = 250us;
+  Duration message_cpu_time{};  // That a server takes to send or receive one message.
   // Another session updates other words of the hot nodes. Its syncs delay a durable loop.
   bool has_bystander = true;
 };

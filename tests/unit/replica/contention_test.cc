@@ -120,6 +120,23 @@ TEST(HotWordOverloadTest, DurableUpdatesOfThreeNodesKeepTheirGoodput) {
   EXPECT_GT(goodput, 0.8 * capacity);
 }
 
+TEST(HotWordOverloadTest, GoodputSurvivesTheCpuTimeOfWaitingUpdates) {
+  ContentionOptions options{.replica_count = 3,
+                            .private_node_count = 2,
+                            .ack = Acknowledgment::kDurable,
+                            .client_count = 96,
+                            .duration = 500ms,
+                            .message_cpu_time = 20us,
+                            .has_bystander = false};
+  const double capacity = measure_contention(options).commits_per_second;
+  options.rate = 6 * capacity;
+  options.timeout = 700ms;
+  options.warm_up = 1s;
+  const double goodput = measure_contention(options).commits_per_second;
+  EXPECT_GT(goodput, 0.4 * capacity);
+  EXPECT_KNOWN_BUG("KB29", EXPECT_GT(goodput, 0.8 * capacity));
+}
+
 TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
   for (const Duration sync_latency : {8ms, 40ms}) {
     const auto measure_commits_per_sync = [&](size_t replica_count) {
