@@ -285,6 +285,32 @@ def measure_followers(arguments: argparse.Namespace) -> Iterator[Json]:
             }
 
 
+def copy_to_empty_replica(node: LargeNode) -> None:
+    node.run_command("down", "--kill", "--node", 0, "--replica", 2)
+    shutil.rmtree(node.directory / "node-0-2")
+    node.run_command("up")
+    wait_until(lambda: str(node.get_replicas()[2]["role"]) == "follower")
+
+
+def measure_interference(arguments: argparse.Namespace) -> Iterator[Json]:
+    """Measures the latency in the first `arguments.seconds` of each background task."""
+    node = create_node(arguments, "replicated", 3)
+    backup_directory = node.directory.with_name("backup")
+    tasks: dict[str, Callable[[], object]] = {
+        "none": lambda: None,
+        "backup": lambda: node.run_command("backup", "--output", backup_directory),
+        "catch-up": lambda: copy_to_empty_replica(node),
+    }
+    with node.serve({}), ThreadPoolExecutor() as executor:
+        for name, task in list(tasks.items()) * arguments.rounds:
+            latency = executor.submit(measure_latency, node, arguments)
+            start_time = time.monotonic()
+            task()
+            seconds = round(time.monotonic() - start_time, 1)
+            yield {"task": name, "task_seconds": seconds, **latency.result()}
+            shutil.rmtree(backup_directory, ignore_errors=True)
+
+
 def measure_catch_up(arguments: argparse.Namespace) -> Iterator[Json]:
     """Times the copy to an empty replica without a rate limit, from the start of its process."""
     node = create_node(arguments, "replicated", 3)
@@ -365,6 +391,7 @@ SCENARIOS = {
     "restarts": measure_restarts,
     "followers": measure_followers,
     "catch-up": measure_catch_up,
+    "interference": measure_interference,
 }
 
 

@@ -25,7 +25,7 @@ from promises.server import Server
 
 FAULTS = [
     "kill", "kill_proxy", "kill_host", "stop", "pause", "pause_host", "cut", "cut_inbound",
-    "cut_outbound", "restart_all", "rolling_restart",
+    "cut_outbound", "restart_all", "rolling_restart", "lagging_successor",
 ]
 DISK_FAULTS = ["stall_primary", "stall_follower"]
 # These hit every server of the primary's host, which also runs the leader of three managers.
@@ -34,7 +34,11 @@ ALL_FAULTS = FAULTS + DISK_FAULTS + LEADER_FAULTS
 WARM_UP_SECONDS = 1.0
 BASELINE_SECONDS = 2.0
 FAULT_SECONDS = 1.0
-LONG_FAULT_SECONDS = {"restart_all": 5.0} | dict.fromkeys(["rolling_restart", *DISK_FAULTS], 10.0)
+LONG_FAULT_SECONDS = {"restart_all": 5.0, "lagging_successor": 5.0} | dict.fromkeys(
+    ["rolling_restart", *DISK_FAULTS], 10.0
+)
+# After this pause of the second replica, only the third one has the primary's whole log.
+LAG_SECONDS = 2.5
 # The repaired servers catch up and take their primaries back within this time.
 RETURN_SECONDS = 8.0
 # A restarted manager is the last choice in an election for this long.
@@ -63,6 +67,13 @@ def inject_fault(cluster: Cluster, fault: str, primary: Server) -> Iterator[None
         elif fault == "kill":
             for server in servers:
                 server.kill_process()
+        elif fault == "lagging_successor":
+            successor = cluster.get_replicas(0)[1]
+            successor.send_signal(signal.SIGSTOP)
+            time.sleep(LAG_SECONDS)
+            primary.send_signal(signal.SIGKILL)
+            successor.send_signal(signal.SIGCONT)
+            primary.kill_process()
         elif fault == "stop":
             primary.request_stop()
         elif fault == "restart_all":
