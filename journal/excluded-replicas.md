@@ -81,7 +81,11 @@ The marker first counted only on a direct connection to the leading manager. Fou
 **A wrong guess.** With its link, C still prevented nothing. The update was in the log before the marker, which is a lazy record, so C had synced the update and lost the marker with the power.
 C now counts only once it has synced the marker. That costs one sync per return. The primary must flush the marker at once, since a lazy record waits for the pending commits, which wait for C.
 
-A path over two relays is not followed. The poll is bounded in time, so a witness that finds its one working link too late misses it, as a client with a proof does.
+**A witness that reaches only the last replica.** On real processes, C was cut off from the managers and from A, and B started last. The node served old bytes in 5 of 5 runs,
+since the poll began at once, while C waited up to 2.25 s for A. Attempts in parallel would not suffice, because the poll would still race with C's connection to B.
+A leader that has never seen another quorum of the node now waits one such attempt after the last replica. A restart under a leader that has seen the node serve does not wait.
+
+A path over two relays is not followed. The poll is bounded in time, so a witness that finds its one working link too late, after two silent servers, misses it, as a client with a proof does.
 
 ### Shared hosts
 

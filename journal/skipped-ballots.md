@@ -25,6 +25,7 @@ asked for an operator. If one of them lagged, it followed, and the node silently
 
 ## How the gaps were found
 
-The first test passed by its seed. A change that shifted the simulated timing made the abandoned disk miss its last update, which is the case of step 3.
+`SkippedBallotTest` fails without step 1, since the node serves, and `UnservedTermTest` without step 2, since the salvage asks for `--use`.
+But the first passed by its seed. A change that shifted the simulated timing made the abandoned disk miss its last update, which is the case of step 3.
 `MINITX_TEST_SEED` now sets the seed of the scenario tests, and the test failed 5 of 40 seeds for the cause of step 5. `AbandonedDiskTest` replaces luck with a sweep: every synced LSN of the abandoned disk,
 against every lag of a second replica, after three outcomes of the first election. It had 66 failures after step 2, 24 after step 4, and has none after step 5.

@@ -11,6 +11,7 @@
 #include "manager/election.h"
 #include "manager/exclusion_rule.h"
 #include "protocol/backoff.h"
+#include "protocol/witness_link.h"
 
 namespace minitx {
 namespace {
@@ -240,6 +241,13 @@ void NodeSupervisor::run_election_step() {
     case RecoveryStep::kPollWitnesses:
       return poll_witnesses(evidence.entry_ballot);
     case RecoveryStep::kPollClients:
+      // This leader may have a reverted exclusion, and a witness may reach only the last replica.
+      if (const TimePoint time =
+              last_attach_time_ + kMaxWitnessAttemptTime + options_.client_reconnect_timeout;
+          !evidence.is_ballot_confirmed && evidence.excluded_index &&
+          !has_election_quorum(evidence) && scheduler_.get_time() < time) {
+        return election_timer_.start_at(time, [this] { run_election_step(); });
+      }
       return witnesses_.get_client_poller().poll_node(node_id_, [this] { run_election_step(); });
     case RecoveryStep::kAwaitGracePeriod:
       return await_grace_period();

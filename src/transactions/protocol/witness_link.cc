@@ -11,7 +11,7 @@ constexpr Duration kInitialBackoff = 2ms;
 // a change of the leading manager usually opens no connection.
 constexpr Duration kMaxBackoff = 250ms;
 constexpr Duration kInitialAnswerTimeout = 250ms;
-constexpr Duration kMaxAnswerTimeout = 2s;
+constexpr Duration kMaxAnswerTimeout = kMaxWitnessAttemptTime - kMaxBackoff;
 
 }  // namespace
 

@@ -10,6 +10,9 @@
 
 namespace minitx {
 
+// A link spends at most this long on a server that does not answer, including the next backoff.
+inline constexpr Duration kMaxWitnessAttemptTime = 2250ms;
+
 class WitnessLink {
  public:
   class Observer : public ClusterObserver {

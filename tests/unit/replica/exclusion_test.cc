@@ -327,6 +327,18 @@ TEST_F(RevertedExclusionTest, ExcludedReplicaThatReachesNoManagerIsWitnessOfIncl
   EXPECT_EQ(read_counter(), 2);
 }
 
+// The witness spends most of its time in attempts to connect to replica 0.
+TEST_F(RevertedExclusionTest, ExcludedReplicaThatReachesOnlyLastReplicaIsWitnessOfInclusion) {
+  take_snapshots_during_exclusion();
+  commit_without_second_replica();
+  cut_power();
+  partition_from_machines(get_replica(2).address, {&get_manager(), &get_replica(0)});
+  start_machine(get_replica(2));
+  revert_machines({&get_manager()});
+  restart_replicas_one_by_one();
+  expect_wait();
+}
+
 TEST_F(RevertedExclusionTest, ManagerThatReachesOnlyReplicasIsWitnessOfInclusion) {
   manager_options_.persisted_lsn_store_interval = 1000s;
   take_snapshots_during_exclusion(/*node_count=*/1, /*manager_count=*/3);
