@@ -23,10 +23,11 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [proven-watermarks](proven-watermarks.md) | Why every omitted point carries a proof, and what that costs. |
 | | [early-backlog-limit](early-backlog-limit.md) | How many unpersisted bytes an early result may cover. |
 | | [background-write-window](background-write-window.md) | How much a background writer may leave unsynced. |
-| Replication | [failure-detection](failure-detection.md) | Followers time the last proof that the primary hears them. |
+| Replication | [failure-detection](failure-detection.md) | Followers time the last proof that the primary hears them, and the proxies monitor hosts and processes. |
 | | [peer-connections](peer-connections.md) | Pacing the handshakes between nodes, and the round trips of a failover. |
 | | [read-leases](read-leases.md) | Majority confirmation of each read, compared with leases, and what else a stopped clock affects. |
 | | [client-confirmed-reads](client-confirmed-reads.md) | Reads in one round trip, for which the client asks a follower for its ballot. |
+| | [proxy-confirmed-reads](proxy-confirmed-reads.md) | The proxies confirm the ballot instead, without waking a follower. |
 | | [graceful-stop](graceful-stop.md) | A replica keeps its role until the manager lets it exit. |
 | | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
@@ -34,6 +35,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [restart-rule](restart-rule.md) | Watermarks, the restart rule and `resume`, in place of forced recovery. |
 | | [client-witnesses](client-witnesses.md) | Clients give their proofs before a restart. |
 | | [log-digests](log-digests.md) | A running digest of the log exposes reverted memory. |
+| | [skipped-ballots](skipped-ballots.md) | Histories that diverge without a common ballot. |
 | | [excluded-replicas](excluded-replicas.md) | Restarting without an absent replica. |
 | | [membership-without-overrides](membership-without-overrides.md) | The replicas approve every change of the membership. |
 | | [impossibility-arguments](impossibility-arguments.md) | Attempts to refute six arguments that a bug cannot be fixed. |
@@ -58,7 +60,6 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [one-machine-scale](one-machine-scale.md) | Overload of a hot node, pacing, and the roofline of 200 nodes on one machine. |
 | | [compact-encoding](compact-encoding.md) | Varints and packed zeros in messages and log records, and their CPU cost. |
 | | [proxy](proxy.md) | One connection per host and node, compared with one per client. |
-| | [failure-detection](failure-detection.md) | Pings per pair of hosts, and a timeout that follows stalls in place of doubling. |
 | | [host-links](host-links.md) | Links between proxies, shared rings, and slots that follow the traffic. |
 | | [tls](tls.md) | A server certificate and a token, with resumption. |
 | | [client-threads](client-threads.md) | A blocked caller runs the event loop itself. |

@@ -335,6 +335,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [LEASE13](LEASE13.md) | a truncation above 32 MiB stopped midway, and its error said that it had committed |
 | [MNT19](MNT19.md) | the shared locks of several dead mounts expired one after another |
 | [MNT20](MNT20.md) | `fs check` accepted data beyond a file's size |
+| [SPILL1](SPILL1.md) | a full node's inodes and blocks can go to a stopped node (*open*) |
 | [TOOL2](TOOL2.md) | the first mount after an upgrade from 0.2.1 overwrote other data on an added node |
 | [USER4](USER4.md) | after a write from a clock that was ahead, later writes changed no time |
 
