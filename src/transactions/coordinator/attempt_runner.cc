@@ -102,9 +102,8 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   for (const TransactionPlan::Share& share : shares) {
     tracker_.add_prepare(share.node_id, prepare_);
     transaction.plan.fill_prepare(share, prepare_);
-    NodeLink& link = links_.get_link(share.node_id);
-    link.send(prepare_);
-    link.expect_reply();
+    links_.get_link(share.node_id).send(prepare_);
+    links_.expect_reply(share.node_id);
   }
   if (shares.empty()) conclude_if_decided(transaction);
 }

@@ -62,9 +62,9 @@ void run_deferred_prepares(Transaction& transaction, size_t sender_index, NodeLi
         transaction.tally.has_vote(index)) {
       continue;
     }
-    NodeLink& link = links.get_link(transaction.participants[index].node_id);
-    link.send(RunPrepare{transaction.sequence});
-    link.expect_reply();
+    const NodeId node_id = transaction.participants[index].node_id;
+    links.get_link(node_id).send(RunPrepare{transaction.sequence});
+    links.expect_reply(node_id);
   }
 }
 

@@ -35,17 +35,11 @@ NodeLink::NodeLink(LinkContext& context, NodeId node_id)
               [this](const std::string& relay_address) { switch_route(relay_address); }) {}
 
 // Any message ends a suspicion, but only a sent message reveals a silent connection or proxy.
-void NodeLink::schedule_reply_probe() {
-  if (reply_probe_timer_.is_pending()) return;
-  reply_probe_timer_.start_after(kReplyProbeInterval, [this] {
-    if (!context_.observer.awaits_reply(node_id_)) return;
-    if (is_ready() && !suspicion_timer_.is_pending()) probe_primary();
-    schedule_reply_probe();
-  });
+void NodeLink::probe_unless_suspected() {
+  if (is_ready() && !suspicion_timer_.is_pending()) probe_primary();
 }
 
-void NodeLink::expect_reply() {
-  schedule_reply_probe();
+void NodeLink::start_suspicion_timer() {
   if (suspicion_timer_.is_pending()) return;
   suspicion_timer_.start_after(get_silence_limit(kMinSuspicionDelay), [this] {
     probe_primary();
@@ -347,6 +341,22 @@ NodeLink& NodeLinks::get_link(NodeId node_id) {
   if (node_id >= links_.size()) links_.resize(node_id + 1);
   if (!links_[node_id]) links_[node_id] = std::make_unique<NodeLink>(context_, node_id);
   return *links_[node_id];
+}
+
+void NodeLinks::expect_reply(NodeId node_id) {
+  get_link(node_id).start_suspicion_timer();
+  if (!reply_probe_timer_.is_pending()) schedule_reply_probes();
+}
+
+// The links share the timer, because each expiry wakes the process.
+void NodeLinks::schedule_reply_probes() {
+  reply_probe_timer_.start_after(kReplyProbeInterval, [this] {
+    for (NodeId node_id = 0; node_id < links_.size(); ++node_id) {
+      if (!links_[node_id] || !context_.observer.awaits_reply(node_id)) continue;
+      links_[node_id]->probe_unless_suspected();
+      if (!reply_probe_timer_.is_pending()) schedule_reply_probes();
+    }
+  });
 }
 
 void NodeLinks::watch_points(const DependencyVector& vector, NodeId local_node_id) {

@@ -23,7 +23,7 @@ class LinkObserver : public ClusterObserver {
   virtual void handle_blocking(NodeId /*node_id*/, const Blocking& /*message*/) {}
   virtual void handle_voter_set(NodeId /*node_id*/, const VoterSet& /*voters*/) {}
   virtual void handle_progress(NodeId /*node_id*/, const Progress& /*message*/) {}
-  // Returns whether any reply that NodeLink::expect_reply has announced may still be due.
+  // Returns whether any reply that NodeLinks::expect_reply has announced may still be due.
   virtual bool awaits_reply(NodeId /*node_id*/) { return false; }
   // A primary that has other replicas is silent or unreachable, so a failure entry may follow.
   virtual void handle_suspected_primary() {}
@@ -83,8 +83,9 @@ class NodeLink final : private ConnectionHandler {
     return channel_->get_connection().check_send_capacity(message_bytes);
   }
 
-  // Announces that a reply is due. If the primary stays silent, the link prepares for a failover.
-  void expect_reply();
+  // These two serve NodeLinks::expect_reply.
+  void start_suspicion_timer();
+  void probe_unless_suspected();
 
   // Opens a connection ahead of need, in its turn in the LinkOpeningQueue. Does nothing if one
   // exists, during a backoff, and shortly after the node's failover.
@@ -134,7 +135,6 @@ class NodeLink final : private ConnectionHandler {
   void suspect_primary();
   void start_liveness_timer();
   void check_liveness();
-  void schedule_reply_probe();
 
   LinkContext& context_;
   const NodeId node_id_;
@@ -158,9 +158,8 @@ class NodeLink final : private ConnectionHandler {
   TimePoint request_time_;
   Lsn watched_lsn_ = 0;
   DataLossClaim proven_lsn_;
-  // Pending from expect_reply until a message or a failure entry.
+  // Pending from start_suspicion_timer until a message or a failure entry.
   Timer suspicion_timer_{context_.scheduler};
-  Timer reply_probe_timer_{context_.scheduler};
   RouteSelector routes_;
 };
 
@@ -172,6 +171,8 @@ class NodeLinks {
 
   // The reference stays valid. Precondition: the membership or the failure log has `node_id`.
   NodeLink& get_link(NodeId node_id);
+  // Announces that a reply is due. If the primary stays silent, its link prepares for a failover.
+  void expect_reply(NodeId node_id);
   // Watches each point of `vector`, except that of `local_node_id`.
   void watch_points(const DependencyVector& vector, NodeId local_node_id = kMarkerNodeId);
 
@@ -194,8 +195,11 @@ class NodeLinks {
   void follow_failure_entries(std::span<const FailureEntry> entries);
 
  private:
+  void schedule_reply_probes();
+
   LinkContext context_;
   std::vector<std::unique_ptr<NodeLink>> links_;
+  Timer reply_probe_timer_{context_.scheduler};
 };
 
 // Calls Network::prepare_route for every replica.
