@@ -331,6 +331,8 @@ void NodeSupervisor::append_failure_entry(size_t primary_index) {
   witnesses_.end_waiver(node_id_);
   attempt_count_ = 0;
   std::ranges::fill(failure_counts_, 0);
+  // A follower does not report by itself that it has the new primary's log.
+  if (report.lacks_image) request_reports();
 }
 
 void NodeSupervisor::consider_hand_over(std::optional<size_t> primary_index) {

@@ -55,7 +55,8 @@ TEST_F(ImageLocationTest, PrimaryOnDiskHandsOverToAFollowerInMemory) {
   replica_options_.max_primary_unloaded_bytes = 0;
   fail_primary_while_second_replica_lags();
   const Ballot start_ballot = get_replica(2).get_status().ballot;
-  world_.run_for(1s);
+  wait_until([&] { return is_primary(2); });
+  world_.run_for(20ms);
   EXPECT_TRUE(is_primary(1));
   EXPECT_EQ(read_counter(), 2);
   world_.run_for(10s);
