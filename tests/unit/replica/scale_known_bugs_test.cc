@@ -1,4 +1,5 @@
 // The open bugs that grow with the size or the age of a cluster; see docs/known-issues.md.
+#include "control/control_messages.h"
 #include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
@@ -40,6 +41,24 @@ TEST_F(ScaleKnownBugTest, SmallReadAfterARestartLoadsLittle) {
   const auto read_bytes = std::ranges::find(statistics, "checkpoint_read_bytes", &Statistic::name);
   ASSERT_NE(read_bytes, statistics.end());
   EXPECT_KNOWN_BUG("COLD1", EXPECT_LT(read_bytes->value, 128 << 10));
+}
+
+// With TLS, each repeated registration costs both processes a handshake.
+TEST_F(ScaleKnownBugTest, ReplicasRegisterOnceWithAManagerThatLacksCpuTime) {
+  constexpr size_t kNodeCount = 20;
+  start_cluster(3, kNodeCount);
+  size_t registration_count = 0;
+  world_.get_network().set_message_editor([&](const MessageEvent& event) -> std::vector<Bytes> {
+    registration_count += get_message_type(event.data) == Registration::kType;
+    return {Bytes(event.data)};
+  });
+  get_manager().kill();
+  start_machine(get_manager());
+  get_manager().process->set_cpu_costs({.per_message = 20ms});
+  world_.run_for(30s);
+  world_.get_network().set_message_editor(nullptr);
+  ASSERT_GE(registration_count, 3 * kNodeCount);
+  EXPECT_KNOWN_BUG("START1", EXPECT_LT(registration_count, 2 * 3 * kNodeCount));
 }
 
 }  // namespace
