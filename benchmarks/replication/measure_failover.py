@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import os
 import shutil
 import signal
 import statistics
@@ -43,6 +44,7 @@ LAG_SECONDS = 2.5
 RETURN_SECONDS = 8.0
 # A restarted manager is the last choice in an election for this long.
 SETTLE_SECONDS = 2.5
+FILL_BLOCK_BYTES = 64 << 20
 COLUMNS = "fault added_ms gap_ms late_p99_ms return_p99_ms normal_p99_ms elections errors"
 
 Samples = list[list[float]]
@@ -145,7 +147,19 @@ def is_settled(cluster: Cluster) -> bool:
     )
 
 
-def run_trial(cluster: Cluster, fault: str, rate: int) -> list[float]:
+def has_evicted_image(cluster: Cluster, server: Server) -> bool:
+    counters = cluster.get_replica_status(server).get("statistics")
+    return bool(counters and counters["unloaded_bytes"] > 0.9 * counters["checkpoint_stored_bytes"])
+
+
+def list_load_options(arguments: argparse.Namespace) -> list[str]:
+    if arguments.raw_gib:
+        options = f"kv --overwrite --nodes 1 --spread --region-size {arguments.raw_gib}GiB"
+        return f"{options} --keys 4096 --zipf 0 --rate {arguments.rate}".split()
+    return f"fs --scenario populated --rate {arguments.rate * arguments.nodes}".split()
+
+
+def run_trial(cluster: Cluster, fault: str, load_options: list[str]) -> list[float]:
     primary = cluster.get_replicas(0)[0]
     if fault in LEADER_FAULTS:
         move_leadership(cluster, primary)
@@ -157,12 +171,14 @@ def run_trial(cluster: Cluster, fault: str, rate: int) -> list[float]:
             preferred.kill_process()
             preferred.start_process()
     wait_until(lambda: is_settled(cluster), "the failbacks", timeout=300)
+    if fault == "lagging_successor":
+        third_replica = cluster.get_replicas(0)[2]
+        wait_until(lambda: has_evicted_image(cluster, third_replica), "an eviction", timeout=300)
     fault_seconds = LONG_FAULT_SECONDS.get(fault, FAULT_SECONDS)
     duration = f"{BASELINE_SECONDS + fault_seconds + RETURN_SECONDS}s"
     cluster_file = str(cluster.cluster_file)
     load = start_client(cluster, 0, [
-        MINITX, "bench", "fs", "--scenario", "populated", "--cluster", cluster_file, "--json",
-        "--rate", str(rate * cluster.get_node_count()), "--duration", duration,
+        MINITX, "bench", *load_options, "--cluster", cluster_file, "--json", "--duration", duration,
     ])
     probe_program = str(Path(__file__).with_name("probe_nodes.py"))
     probe = start_client(cluster, 1, [sys.executable, probe_program, cluster_file])
@@ -197,21 +213,30 @@ def print_row(name: str, values: Iterable[float]) -> None:
     print(f"{name:>22}", *(f"{value:>13.1f}" for value in values), flush=True)
 
 
+def fill_cluster(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    options = "load 0 0 -" if arguments.raw_gib else f"bench populate --fill {arguments.fill}"
+    command = [MINITX, *options.split(), "--cluster", str(cluster.cluster_file)]
+    with subprocess.Popen(
+        cluster.client_hosts[0].wrap_command(command), stdin=subprocess.PIPE, stdout=sys.stderr
+    ) as process:
+        assert process.stdin
+        block_count = (arguments.raw_gib << 30) // FILL_BLOCK_BYTES
+        process.stdin.writelines([os.urandom(FILL_BLOCK_BYTES)] * block_count)
+    assert process.returncode == 0, f"the fill has failed: exit_code={process.returncode}"
+
+
 @contextlib.contextmanager
 def create_cluster(arguments: argparse.Namespace, use_fault_disks: bool) -> Iterator[Cluster]:
+    node_size = f"{arguments.raw_gib}GiB" if arguments.raw_gib else arguments.node_size
     options = ClusterOptions(
-        3, arguments.node_size, node_count=arguments.nodes, manager_count=3,
+        3, node_size, node_count=arguments.nodes, manager_count=3,
         use_fault_disks=use_fault_disks, use_proxies=not arguments.no_proxies,
         settings={"checkpoint_log_bytes": "128MiB", "in_memory_replica_count": arguments.in_memory},
     )
     with tempfile.TemporaryDirectory() as path, Cluster(Path(path), options) as cluster:
         try:
             cluster.wait_until_healthy()
-            command = [MINITX, "bench", "populate", "--fill", str(arguments.fill)]
-            subprocess.run(
-                cluster.client_hosts[0].wrap_command([*command, "--cluster", path]),
-                check=True, capture_output=True,
-            )
+            fill_cluster(cluster, arguments)
             yield cluster
         finally:
             for log_file in Path(path).glob("*.log") if arguments.log_directory else []:
@@ -225,6 +250,10 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=2)
     parser.add_argument("--node-size", default="1GiB")
     parser.add_argument("--fill", type=float, default=0.8, help="fraction of the inodes in use")
+    parser.add_argument(
+        "--raw-gib", type=int, default=0,
+        help="fills only node 0, with this many GiB of random bytes, and runs `bench kv` on it",
+    )
     parser.add_argument("--rate", type=int, default=1500, help="updates per second and node")
     parser.add_argument("--in-memory", type=int, default=2, help="in_memory_replica_count")
     parser.add_argument("--no-proxies", action="store_true", help="use direct connections")
@@ -240,7 +269,7 @@ def main() -> None:
     for use_fault_disks, faults in itertools.groupby(rows, DISK_FAULTS.__contains__):
         with create_cluster(arguments, use_fault_disks) as cluster:
             for fault, _ in itertools.product(faults, range(arguments.trials)):
-                rows[fault].append(run_trial(cluster, fault, arguments.rate))
+                rows[fault].append(run_trial(cluster, fault, list_load_options(arguments)))
                 print_row(fault, rows[fault][-1])
     for fault, trials in rows.items():
         print_row(f"{fault} median", map(statistics.median, zip(*trials)))
