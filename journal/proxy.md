@@ -41,7 +41,7 @@ The first version (commit d9c233a) gave each thread a set of nodes, so that all 
 (b) means that all processes ran under `SCHED_BATCH`.
 
 Threads that own clients were kept. They equal the best of the others in one process, with one descriptor per client, where the descriptor limit of 20,000 allows only four threads that own nodes.
-Their cost is a connection per thread and node, so a thread takes 128 clients before the next takes any.
+Their cost is a connection per thread and node, so a thread took 128 clients before the next took any, and [now takes 100](client-wake-ups.md).
 
 ## What went wrong
 

@@ -13,8 +13,9 @@ namespace minitx {
 
 inline constexpr size_t kMaxProxyThreadCount = 64;
 // Each thread has its own links to the other hosts, and a busy link needs fewer packets per
-// message. So a thread takes this many clients before the next one takes any.
-inline constexpr size_t kMinClientsPerThread = 128;
+// message. So a thread takes this many clients before the next one takes any. More would
+// make it queue at 375 operations per second and client; see journal/client-wake-ups.md.
+inline constexpr size_t kMinClientsPerThread = 100;
 
 // Returns the index of the thread that takes the next client.
 size_t select_proxy_thread(std::span<const size_t> client_counts);
