@@ -54,7 +54,7 @@ class Minitransaction {
     uint64_t offset;
     uint64_t length;
     uint64_t operand;      // The delta, the value, the bit count or the pointer count.
-    size_t data_position;  // Of the data, and then the mask, in the data buffer.
+    size_t data_position;  // The position of the data, and then the mask, in the data buffer.
     size_t mask_length;
     uint32_t reference_position;
     uint32_t reference_count;

@@ -76,7 +76,7 @@ class ClientSession final : public Session {
   struct PendingRequest {
     std::shared_ptr<Future> future;
     ResultCallback callback;
-    TransactionId transaction_id = 0;  // Of an ExecuteRequest.
+    TransactionId transaction_id = 0;  // The id of an ExecuteRequest.
     bool is_lost = false;              // A crash has undone the result in the coordinator's queue.
   };
 

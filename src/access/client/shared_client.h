@@ -29,13 +29,13 @@ class SharedClient {
   // Takes the mutex. Fails with kFailedPrecondition after close, and in the child of a fork.
   StatusOr<LoopDriver::Lock> lock();
 
-  // These require the result of lock.
+  // These functions require the result of lock.
   LoopDriver& get_driver() { return *driver_; }
   Coordinator& get_coordinator() { return *coordinator_; }
   void register_session(ClientSession& session) { sessions_.insert(&session); }
   void unregister_session(ClientSession& session) { sessions_.erase(&session); }
 
-  // These take the mutex.
+  // These functions take the mutex.
   StatusOr<uint32_t> get_node_count();
   StatusOr<uint64_t> get_node_size(NodeId node_id);
   StatusOr<FailureEpoch> get_failure_epoch();

@@ -39,7 +39,7 @@ class RelayThread {
   // Stops the thread, and closes its links.
   ~RelayThread();
 
-  // These are thread-safe.
+  // These functions are thread-safe.
   void add_process(FileDescriptor socket, TrafficClass traffic_class);
   size_t get_client_count() const { return client_count_; }
 

@@ -22,13 +22,13 @@ namespace minitx {
 
 struct RelayOptions {
   ClusterId cluster_id = 0;
-  uint16_t port = 0;  // Of the proxy on every server host.
+  uint16_t port = 0;  // The port of the proxy on every server host.
   // Bounds the bytes that wait for congested links. Above it, a stream with a long backlog closes.
   size_t max_backlog_bytes = 16 * kMaxMessageBytes;
   // With fewer clients than this, they get no route to the servers of their own host. The relay
   // would add two wake-ups to each exchange, and find few messages to coalesce.
   size_t min_local_client_count = 0;
-  LinkTimeouts timeouts;  // Of the links between hosts.
+  LinkTimeouts timeouts;  // The timeouts of the links between hosts.
   // A monitored process is silent after it has been blocked this long without a pong. Another
   // host's proxy is silent after 3/8 of it, because its work is short and has priority.
   Duration process_timeout = 200ms;

@@ -199,7 +199,7 @@ class RoutedNetwork::RoutedConnection final : public Connection,
   RoutedNetwork& network_;
   ConnectionHandler* handler_;
   const std::string address_;
-  // These two are set once the connection is direct.
+  // These two fields are set once the connection is direct.
   uint64_t direct_id_ = 0;
   std::unique_ptr<Timer> timer_;
 };

@@ -30,7 +30,7 @@ class FramedConnection : public Connection {
   // Only ConnectionSet calls this. It calls no handler. Returns a time if the pacer holds the
   // output until then.
   std::optional<TimePoint> flush_output();
-  // These two are also for ConnectionSet.
+  // These two functions are also for ConnectionSet.
   // Reserves the memory for the message that paused the input, and continues to read.
   void admit_input();
   // Returns whether the connection holds memory for a large message, and its peer has moved no byte
@@ -113,7 +113,7 @@ class FramedConnection : public Connection {
   bool has_output_progress_ = true;
   uint32_t drain_bytes_ = 0;  // If not 0, handle_drain is due once the send queue is shorter.
   uint32_t reserved_input_bytes_ = 0;
-  uint32_t oversized_reply_bytes_ = 0;  // Of the last such reply.
+  uint32_t oversized_reply_bytes_ = 0;  // The size of the last such reply.
   FrameReader frame_reader_;
   ByteQueue send_queue_;
   OutputPacer* pacer_ = nullptr;

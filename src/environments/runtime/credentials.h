@@ -19,7 +19,7 @@ inline constexpr size_t kTokenBytes = 32;
 struct Credentials {
   OpenSslPointer<X509> certificate;
   Bytes client_token;
-  // These two are empty for Credential::kClient.
+  // These two fields are empty for Credential::kClient.
   OpenSslPointer<EVP_PKEY> private_key;
   Bytes cluster_token;
 };

@@ -89,7 +89,7 @@ class EventLoop final : public Scheduler {
   // While no thread polls that descriptor, flush leaves the kernel timer to the next pass.
   void set_polled(bool is_polled) { is_polled_ = is_polled; }
 
-  // These two are thread-safe and do not need the mutex.
+  // These two functions are thread-safe and do not need the mutex.
   // Ends the current or next sleep.
   void wake();
   // Runs `task` in a later pass. The caller bounds the number of pending tasks.

@@ -76,12 +76,12 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
   void wake_peer();
 
   EventLoop& loop_;
-  std::optional<RingReader> reader_;  // These two are set with rings_.
+  std::optional<RingReader> reader_;  // reader_ and writer_ are set with rings_.
   std::optional<RingWriter> writer_;
   RingPoller* const poller_;
   TimePoint activity_time_;
   OutputPacer* peer_pacer_ = nullptr;
-  TimePoint slot_end_time_;  // Of the last slot in which this side wrote.
+  TimePoint slot_end_time_;  // The end of the last slot in which this side wrote.
   bool is_polled_ = false;
   bool is_peer_closed_ = false;
   uint32_t event_count_ = 0;

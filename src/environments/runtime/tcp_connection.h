@@ -23,7 +23,7 @@ class TcpConnection : public FramedConnection, private EventLoop::Watcher {
   void start_connect(const SocketAddress& address, SocketUse use);
 
  protected:
-  // These four, and release_buffers, let a subclass transform the byte stream.
+  // These functions four, and release_buffers, let a subclass transform the byte stream.
   // Called when an outgoing socket has connected.
   virtual void start_stream() { finish_handshake(); }
   // After this has returned 0, reading resumes only with rearm_socket.

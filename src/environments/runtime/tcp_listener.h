@@ -42,7 +42,7 @@ class TcpListener final : public Listener, private EventLoop::Watcher {
   const bool is_server_;
   const int first_reserved_descriptor_;
   const size_t handshake_slot_count_;
-  int highest_descriptor_ = 0;  // Of all accepted sockets.
+  int highest_descriptor_ = 0;  // The maximum of all accepted sockets.
   // Let a server accept a tool's connection when no descriptor is free.
   std::vector<FileDescriptor> spare_descriptors_;
   Timer resume_timer_;

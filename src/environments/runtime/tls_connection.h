@@ -35,7 +35,7 @@ class TlsConnection final : public TcpConnection {
   ByteQueue& prepare_output() override;
   void release_buffers() override;
 
-  // These return what consume_input does.
+  // These functions return what consume_input does.
   bool advance_handshake(ByteView input);
   bool finish_handshake_step(const Status& status);
   bool decrypt_input(ByteView input);

@@ -53,7 +53,7 @@ class TlsStream {
   Status describe_failure(std::string_view operation);
 
   OpenSslPointer<SSL> ssl_;
-  // These two are set during a call of OpenSSL.
+  // These two fields are set during a call of OpenSSL.
   ByteView input_;
   ByteQueue* output_ = nullptr;
   uint32_t record_count_ = 0;  // Sent with the current key.

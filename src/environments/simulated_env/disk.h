@@ -15,7 +15,7 @@
 namespace minitx {
 
 struct DiskOptions {
-  // Of a read, or of a write without a sync.
+  // The latency of a read, or of a write without a sync.
   DurationRange transfer_latency{20us, 100us};
   // Multiplies the latency of reads.
   int read_slowdown = 1;
@@ -24,7 +24,7 @@ struct DiskOptions {
   Duration write_latency_per_kibibyte{};
   // Writes enter a cache, which stores them in order. A sync waits for all earlier writes.
   Duration cache_drain_time_per_kibibyte{};
-  // Of one operation, which later ones then overtake.
+  // A delay of one operation, which later ones then overtake.
   double spike_probability = 0;
   DurationRange spike_latency{1ms, 15ms};
 };

@@ -25,7 +25,7 @@ using HostIndex = uint32_t;
 struct SimulatedNetworkOptions {
   // One way.
   DurationRange delay{20us, 100us};
-  // Of one message, and so of the later ones on its connection, as after a lost packet.
+  // A delay of one message, and so of the later ones on its connection, as after a lost packet.
   double spike_probability = 0;
   DurationRange spike_delay{1ms, 30ms};
   // Added to the delay of a message of kLargeMessageBytes or more, which arrives in parts

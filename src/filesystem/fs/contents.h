@@ -32,7 +32,7 @@ Task<WriteResult> write_contents(Transaction& transaction, InodeUpdate update, u
                                  ByteView data, WriteMode mode);
 Task<> allocate_range(Transaction& transaction, InodeUpdate update, uint64_t offset,
                       uint64_t length, BlockPlacement placement);
-// These two return whether the change is complete. If not, they committed a part of it.
+// These two functions return whether the change is complete. If not, they committed a part of it.
 Task<bool> change_attributes(Transaction& transaction, InodeUpdate update,
                              const AttributeChanges& changes);
 Task<bool> punch_hole(Transaction& transaction, InodeId id, BlockRange range);

@@ -54,7 +54,7 @@ Task<Probe> find_entry_without_search(Transaction& transaction, InodeId director
 Task<Probe> find_entry(Transaction& transaction, InodeId directory, std::string_view name);
 Task<Probe> probe_absent_name(Transaction& transaction, InodeId directory, std::string_view name);
 
-// These do not change the directory's inode.
+// These functions do not change the directory's inode.
 Task<> insert_entry(Transaction& transaction, const Probe& probe, InodeId target);
 void replace_entry(Transaction& transaction, const Probe& probe, InodeId target);
 void remove_entry(Transaction& transaction, const Probe& probe);

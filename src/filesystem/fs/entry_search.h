@@ -35,7 +35,7 @@ struct SearchResult {
   // block, or if another name has the same hash bits. probe_name handles all of these.
   bool is_conclusive = false;
   std::optional<InodeId> target;
-  // Of `target`, if it is on the directory's node.
+  // The attributes of `target`, if it is on the directory's node.
   std::optional<Attributes> attributes;
 };
 

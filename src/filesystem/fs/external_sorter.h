@@ -13,7 +13,7 @@ namespace minitx::fs {
 // Shared by the sorters of one computation.
 struct SortContext {
   std::string temporary_directory;
-  size_t buffer_bytes = 0;  // Of each sorter.
+  size_t buffer_bytes = 0;  // The buffer size of each sorter.
   // The first I/O error. After it, sorters may lack records.
   Status status;
 };

@@ -81,7 +81,7 @@ class FreeSpace {
   enum class Extent : uint64_t { kFewGroups = 16, kManyGroups = 512, kAllGroups = UINT64_MAX };
   // The bitmap words of one read.
   struct Sample {
-    // Those that have a run of the requested length, and their clear bits.
+    // The words that have a run of the requested length, and their clear bits.
     std::vector<BitmapBits> free_words;
     uint64_t free_unit_count = 0;
     uint64_t word_count = 0;

@@ -38,8 +38,8 @@ Error make_external_file_error(InodeId id);
 // linked.
 Task<bool> expect_live_inode(Transaction& transaction, InodeId id);
 
-// These two expect the bits of `mask` in the size, or a size of at least `min_size`. `inode` comes
-// from load_inode. Precondition: min_size <= inode.size.
+// These two functions expect the bits of `mask` in the size, or a size of at least `min_size`.
+// `inode` comes from load_inode. Precondition: min_size <= inode.size.
 void expect_size(Transaction& transaction, InodeId id, const Inode& inode,
                  uint64_t mask = UINT64_MAX);
 void expect_min_size(Transaction& transaction, InodeId id, const Inode& inode, uint64_t min_size);

@@ -135,8 +135,8 @@ struct Inode {
   };
   // Each other type has the index of its extended attributes in the first half of this word.
   union {
-    Address parent = 0;     // Of a directory.
-    uint64_t data_version;  // Of a regular file.
+    Address parent = 0;     // Only a directory has this field.
+    uint64_t data_version;  // Only a regular file has this field.
   };
   // A nonzero `write_time` is both the modification time and a lower bound of the change time.
   Timestamp write_time = 0;
@@ -146,8 +146,8 @@ struct Inode {
   Timestamp access_time = 0;
   union {
     uint64_t device = 0;
-    uint64_t name_version;     // Of a directory. The hash of its name; see lookup.h.
-    InodeExtension extension;  // Of a regular file.
+    uint64_t name_version;     // The hash of a directory's name; see lookup.h.
+    InodeExtension extension;  // Only a regular file has this field.
   };
   uint16_t permissions = 0;
   // A hint: an owner has waited long for a lock since the last unlock.

@@ -10,7 +10,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// These affect only the balance of the nodes: the parent's node is always a valid choice.
+// These constants affect only the balance of the nodes: the parent's node is always a valid choice.
 constexpr Duration kExclusionDuration = std::chrono::seconds(5);
 constexpr int kMaxDrawCount = 4;
 

@@ -32,8 +32,8 @@ struct PageRange {
 // Returns and expects the addresses of the first pages of `range`, at least one. The address of a
 // page that is not stored is 0.
 Task<std::vector<Address>> load_page_addresses(Transaction& transaction, PageRange range);
-// These two return the address of each page of `range`. The second takes them from the cache, so
-// only the tag of a page shows that its address is right.
+// These two functions return the address of each page of `range`. The second takes them from the
+// cache, so only the tag of a page shows that its address is right.
 Task<std::vector<Address>> read_page_addresses(Volume& volume, PageRange range);
 Task<std::vector<Address>> guess_page_addresses(Volume& volume, PageRange range);
 // Returns the first `length` bytes of each of `pages`, and none for those that are not stored. The

@@ -23,7 +23,7 @@ inline constexpr uint64_t kWatchedGroupCount = 32;
 // Never reused. All zeros means no client.
 struct ClientId {
   uint64_t nonce = 0;
-  Address address = 0;  // Of the ClientRecord.
+  Address address = 0;  // The address of the ClientRecord.
 
   bool operator==(const ClientId&) const = default;
 };

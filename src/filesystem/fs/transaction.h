@@ -44,7 +44,7 @@ struct AttemptHistory {
   uint32_t lost_claim_count = 0;  // The attempts that claimed a unit in use.
   uint32_t failed_allocation_count = 0;
   uint32_t contended_search_count = 0;
-  std::vector<DeferredCompare> deferred_compares;  // Of the last commit.
+  std::vector<DeferredCompare> deferred_compares;  // The compares of the last commit.
   bool lacks_gap_blocks = false;                   // See GapMap::store_changes.
   Cache::Pins pins;
 };
@@ -100,11 +100,11 @@ class Transaction {
   void write(Field field, ByteView data);
   void add(Field field, int64_t delta);
   void create(Address object, ByteView data);
-  // These leave the cache alone.
+  // These functions leave the cache alone.
   void write_uncached(Address address, ByteView data, ByteView mask = {});
   void add_uncached(Address address, int64_t delta);
   void maximize(Address address, uint64_t value);
-  // These two return the index into TransactionResult::reads.
+  // These two functions return the index into TransactionResult::reads.
   size_t read(Address address, size_t length);
   size_t read_indirect(NodeId node_id, std::span<const ReadPointer> pointers, size_t length);
   void cache_on_commit(uint64_t key, ByteView data);

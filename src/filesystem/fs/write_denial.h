@@ -14,8 +14,8 @@ namespace minitx::fs {
 // result has no reference, it expects that too.
 Task<Inode> load_writable_file(Transaction& transaction, InodeId id);
 
-// These two account for a hold in the count. The first fails with ETXTBSY if the count has the
-// opposite sign.
+// These two functions account for a hold in the count. The first fails with ETXTBSY if the count
+// has the opposite sign.
 Task<> count_added_hold(Transaction& transaction, InodeId id, const Inode& inode, StateKind kind);
 void count_removed_hold(Transaction& transaction, InodeId id, StateKind kind);
 

@@ -51,7 +51,7 @@ std::optional<XattrMap> decode_xattrs(ByteView bytes);
 // valid only if Inode::has_extension.
 uint32_t get_xattr_index_offset(uint32_t type);
 uint32_t get_xattr_index(InodeId id, const Inode& inode);
-// These two convert between an xattr index and the address of a cell.
+// These two functions convert between an xattr index and the address of a cell.
 uint32_t make_xattr_index(const Geometry& geometry, Address address);
 Address get_xattr_address(const Geometry& geometry, NodeId node_id, uint32_t xattr_index);
 

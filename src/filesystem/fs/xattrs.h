@@ -5,8 +5,8 @@
 
 namespace minitx::fs {
 
-// These two run all attempts, and apply `options` to the inode. An update without a `value` removes
-// the attribute.
+// These two functions run all attempts, and apply `options` to the inode. An update without a
+// `value` removes the attribute.
 Task<Bytes> run_xattr_read(Volume& volume, InodeId id, std::string name,
                            UpdateOptions options = {});
 Task<> run_xattr_update(Volume& volume, InodeId id, std::string name, std::optional<Bytes> value,

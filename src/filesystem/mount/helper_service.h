@@ -30,8 +30,8 @@ class HelperService {
     co_return kDone;
   }
 
-  // These two serve Kernel::rename_dentry, and change no name. After EINTR the kernel keeps the
-  // dentry of the name.
+  // These two functions serve Kernel::rename_dentry, and change no name. After EINTR the kernel
+  // keeps the dentry of the name.
   Task<> look_up_for_rename(Request& request, Name name, FuseNodeId node_id) {
     const NodePointer node = context_.nodes.find_node(node_id);
     if (node && node->name == name && context_.nodes.has_name(*node)) {

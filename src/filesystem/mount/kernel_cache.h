@@ -60,7 +60,7 @@ class KernelCache {
   // Updates the other nodes of the inode and waits for their reloads, so that a later write through
   // one of them gets no ESTALE. The caller's request has the inode lock of `node`.
   Task<> reload_other_writers(NodePointer node);
-  // These three need the inode's key of update_mutex_.
+  // These three functions need the inode's key of update_mutex_.
   Task<> update_other_nodes(NodePointer node, fs::Attributes current);
   // Returns the attributes to publish next: `current`, or those after a further truncation.
   // `end_offset` is that of a LockedReply, or 0.

@@ -86,7 +86,7 @@ class NodeTable {
 
   const NodePointer& get_node(FuseNodeId id) const { return nodes_.at(id); }
   const absl::flat_hash_map<FuseNodeId, NodePointer>& get_nodes() const { return nodes_; }
-  // These three return null if there is no such node.
+  // These three functions return null if there is no such node.
   NodePointer find_node(FuseNodeId id) const;
   NodePointer find_node(const Name& name) const;
   NodePointer find_shared_node(fs::InodeId inode) const;

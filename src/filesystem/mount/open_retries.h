@@ -18,8 +18,8 @@ class OpenRetries {
   void expect_retry(const Name& name) { name_deadlines_[name] = make_deadline(); }
   bool expects_retry(const Name& name) const { return name_deadlines_.contains(name); }
 
-  // These three recognize the repetition of an open through /proc, which uses no name: its thread
-  // opens the same node again, with no request about a directory in between.
+  // These three functions recognize the repetition of an open through /proc, which uses no name:
+  // its thread opens the same node again, with no request about a directory in between.
   void record_refusal(const Caller& caller, FuseNodeId node_id) {
     if (caller.thread_id == kUnknownThreadId) return;
     refusals_[caller.thread_id] = {node_id, make_deadline()};

@@ -34,7 +34,7 @@ void dispatch(fuse_req_t handle, Service Server::*service,
   });
 }
 
-// These two answer the request and return true if it opens or closes a file of a helper.
+// These two functions answer the request and return true if it opens or closes a file of a helper.
 bool serve_helper_open(fuse_req_t request) {
   if (!is_helper_request(request)) return false;
   send_fuse_reply(request, OpenReply{kHelperHandleId});

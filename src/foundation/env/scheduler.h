@@ -66,7 +66,7 @@ class Timer {
   Timer& operator=(const Timer&) = delete;
   ~Timer() { cancel(); }
 
-  // These replace a pending task.
+  // These functions replace a pending task.
   void start_at(TimePoint deadline, Task task);
   void start_after(Duration delay, Task task);
   // Runs `task` at the end of this pass, before messages are sent.

@@ -19,7 +19,7 @@ enum class ManagerRole : uint8_t { kDown, kStandby, kLeader };
 // Returns "down", "standby" or "leader".
 std::string_view get_role_name(ManagerRole role);
 
-// These return zeros if the replica does not report `name`.
+// These functions return zeros if the replica does not report `name`.
 uint64_t get_statistic(const ReplicaStatus& replica, std::string_view name);
 LatencyHistogram get_histogram(const ReplicaStatus& replica, std::string_view name);
 // Returns the serving primary of the node's ballot, or nullptr.
@@ -87,7 +87,7 @@ class AdministrationClient {
 
   // While no known manager answers, later requests then ask the replicas for further ones.
   void enable_manager_discovery() { discovers_managers_ = true; }
-  // These two retry until `timeout` while no manager leads, and always try once.
+  // These two functions retry until `timeout` while no manager leads, and always try once.
   StatusOr<ManagerState> get_manager_state(Duration timeout = kChangeTimeout);
   // `Request` is a message that ChangeReply answers.
   template <typename Request>

@@ -26,7 +26,7 @@ struct PlacementOptions {
   std::vector<Host> hosts;
   uint32_t node_count = 0;
   uint32_t replica_count = 3;
-  // Of a loopback cluster, whose managers would all fail with their one machine.
+  // The manager count of a loopback cluster, whose managers would all fail with their one machine.
   uint32_t manager_count = 1;
   uint64_t node_size_bytes = uint64_t{64} << 20;
   // The parent of the data directories.

@@ -25,7 +25,7 @@ class BlockingWriter final : private FailureOnlyStorageHandler {
         wait_until_(std::move(wait_until)),
         count_bytes_(std::move(count_bytes)) {}
 
-  // These write one file at a time, from its start.
+  // These functions write one file at a time, from its start.
   void begin_file(const std::string& name);
   // Waits for the previous write, and starts to append `buffer`, which holds whole blocks. The
   // caller gets an empty buffer back, and fills it meanwhile.

@@ -18,7 +18,7 @@ class SalvagedImage final : private Image {
   uint64_t get_chunk_bytes() const { return chunk_bytes_; }
   // Returns false only if every byte of the chunk is zero.
   bool has_data(uint32_t chunk_index) const;
-  // These let the caller read ahead for read_chunk. The file may be null.
+  // These functions let the caller read ahead for read_chunk. The file may be null.
   std::span<const Extent> find_extents(uint32_t chunk_index) const;
   File* get_extent_file() const { return copy_ ? copy_->get_extent_file() : nullptr; }
 

@@ -46,7 +46,7 @@ void configure_options(CLI::App& app);
 
 // Adds the required option --cluster, whose default is $MINITX_CLUSTER.
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file);
-// These show the variable's initial value, unless it is zero, as the default.
+// These functions show the variable's initial value, unless it is zero, as the default.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& size_bytes,
                              const std::string& description);
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,

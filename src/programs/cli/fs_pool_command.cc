@@ -20,7 +20,7 @@ using Json = nlohmann::ordered_json;
 
 struct PoolOptions {
   std::string cluster_file;
-  // Of a pool, or for `fs extents` the path of a file.
+  // The name of a pool, or for `fs extents` the path of a file.
   std::string name;
   uint64_t size = 0;
   uint64_t block_bytes = 64 << 10;

@@ -283,7 +283,7 @@ class Loader {
   uint64_t loaded_bytes_ = 0;
   uint32_t pending_count_ = 0;
   std::deque<Chunk> retry_chunks_;
-  // Of the failed chunk with the lowest offset.
+  // The offset of the failed chunk with the lowest offset.
   uint64_t failed_offset_ = UINT64_MAX;
   Status error_;
   Clock::time_point start_time_ = Clock::now();

@@ -38,12 +38,12 @@ an update committed but its result could not be printed.
 
 struct TransactionOptions {
   std::string cluster_file;
-  // Of `read` and `write`.
+  // The arguments of `read` and `write`.
   std::string node_id;
   std::string offset;
   std::string operand;
   std::optional<std::string> mask;
-  // Of `exec`.
+  // The arguments of `exec`.
   std::vector<std::string> items;
   std::string item_file;
 

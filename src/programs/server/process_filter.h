@@ -18,7 +18,7 @@ struct ProcessFilter {
   std::optional<size_t> manager_index;
 };
 
-// These fail, naming the filter, if no process matches.
+// These functions fail, naming the filter, if no process matches.
 StatusOr<std::vector<ClusterProcess>> select_processes(const ClusterConfig& config,
                                                        const ProcessFilter& filter);
 // Keeps only the processes whose address belongs to this machine.

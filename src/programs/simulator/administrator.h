@@ -23,8 +23,8 @@ class Administrator final : private ConnectionHandler {
       Bytes request, Task on_done,
       absl::AnyInvocable<bool()> may_be_refused = [] { return false; });
   bool is_idle() const { return requests_.empty(); }
-  // These run the world until the leading manager, or a majority of every node, has approved the
-  // managers of state.config.
+  // These functions run the world until the leading manager, or a majority of every node, has
+  // approved the managers of state.config.
   void reconfigure_managers();
   void announce_managers();
 

@@ -8,7 +8,7 @@ namespace minitx::simulator {
 namespace {
 
 constexpr Duration kMarkerRetryInterval = 100ms;
-// These bound the time of a run: a restore costs as much as the start of a cluster.
+// These constants bound the time of a run: a restore costs as much as the start of a cluster.
 constexpr uint32_t kMaxStartCount = 30;
 constexpr size_t kMaxKeptBackupCount = 4;
 

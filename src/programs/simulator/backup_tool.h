@@ -54,7 +54,7 @@ class BackupTool final : private BackupJob::Handler {
   bool is_finished_ = false;
   std::vector<Backup> backups_;
 
-  // Of the running backup.
+  // The state of the running backup.
   std::vector<OperationId> durable_update_ids_;
   std::vector<std::unique_ptr<SimulatedDisk>> disks_;
   std::optional<SimulatedProcess> process_;

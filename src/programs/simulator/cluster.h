@@ -43,7 +43,7 @@ class SimulatedCluster {
   bool is_healthy() const;
   std::string describe_replicas() const;
 
-  // These return what is not yet true of an idle cluster.
+  // These functions return what is not yet true of an idle cluster.
   Status check_health() const;
   Status check_membership() const;
   Status check_tables_drained(std::span<const char* const> statistic_names) const;

@@ -17,7 +17,7 @@ constexpr Duration kRestartTimeout = 10s;
 // A node that may wait gets this long to serve wrongly, after the managers' adoption_timeout.
 constexpr Duration kObservationTime = 500ms;
 constexpr Duration kCommandInterval = 300ms;
-// Of a replica in a healthy cluster, behind the majority.
+// The lag of a replica in a healthy cluster, behind the majority.
 constexpr Duration kMaxSyncLag = 100ms;
 
 enum class DiskFault : uint8_t {
@@ -445,7 +445,7 @@ class DiskLoss : FaultScript {
   const bool hides_last_updates_ = random_.draw_chance(0.4);
   std::vector<NodeFaults> nodes_;
   std::vector<ServerFault> manager_faults_;
-  // Those of the replicas, then those of the managers.
+  // The faults of the replicas, then those of the managers.
   std::vector<ServerFault*> faults_;
   ServerHost* isolated_replica_ = nullptr;
   bool loses_manager_state_ = false;

@@ -39,7 +39,7 @@ class FaultInjector {
   // `end_fault`. The fault of a proxy also counts on the servers of its machine.
   void begin_fault(std::vector<Host*> hosts, Duration duration, Task end_fault);
 
-  // These prefer the hosts of the triggering event.
+  // These functions prefer the hosts of the triggering event.
   template <typename HostType>
   HostType& draw_host(const std::vector<std::unique_ptr<HostType>>& candidates);
   ReplicaHost& draw_replica();

@@ -59,7 +59,7 @@ class Layout {
 
   uint64_t get_node_bytes() const { return node_bytes_; }
   uint32_t get_cell_count(RegionKind region) const { return get_region(region).cell_count; }
-  // These describe the whole bytes that hold `range`.
+  // These functions describe the whole bytes that hold `range`.
   uint64_t get_offset(const CellRange& range) const;
   uint64_t get_length(const CellRange& range) const;
 

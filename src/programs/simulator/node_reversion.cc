@@ -85,7 +85,7 @@ class NodeReversion : FaultScript {
     return wait_until([&] { return std::ranges::any_of(hosts, is_witness); }, kPreconditionTimeout);
   }
 
-  // These return false if the workload has persisted nothing that the witness could see.
+  // These functions return false if the workload has persisted nothing that the witness could see.
   bool inform_only_store() {
     const auto get_lsn = [](Replica& primary) { return primary.get_status().persisted_lsn; };
     if (!wait_for_evidence(replicas_, get_lsn)) return false;

@@ -32,7 +32,7 @@ class ObservationCollector {
     }
   }
 
-  // These return false if no writer explains a value.
+  // These functions return false if no writer explains a value.
 
   // A commit proves that the compares matched, also if the client never learned of it.
   bool add_commit_conditions(const Operation& operation, const Outcome& outcome) {

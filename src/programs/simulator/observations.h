@@ -32,7 +32,7 @@ struct Observation {
 };
 
 struct VariableHistory {
-  // Of an add or a maximize.
+  // The owner of an add or a maximize.
   OperationId owner = kInitialOperationId;
   // In ascending order, surviving or not. For a bitmap bit, only the surviving ones are known.
   std::vector<OperationId> writers;

@@ -12,7 +12,7 @@ struct Outcome {
   // An update: its writes are in the final state. Any other acknowledged operation: no rollback can
   // have invalidated what it read.
   bool has_survived = false;
-  // Of a surviving update: the bit indexes of each allocate access, within its range.
+  // For a surviving update: the bit indexes of each allocate access, within its range.
   std::vector<std::vector<uint64_t>> allocations;
 };
 

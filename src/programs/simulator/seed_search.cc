@@ -20,7 +20,7 @@
 namespace minitx::simulator {
 namespace {
 
-// Of CPU time: hundreds of times a normal seed, also under a sanitizer.
+// A limit of CPU time: hundreds of times a normal seed, also under a sanitizer.
 constexpr time_t kSeedTimeoutSeconds = 60;
 constexpr size_t kMaxMessageLength = 8192;
 

@@ -33,7 +33,7 @@ struct ReplicaStatusReply {
 struct SetManagers {
   static constexpr MessageType kType = 202;
   std::vector<std::string> addresses;
-  // Of the replaced managers.
+  // The addresses of the replaced managers.
   std::vector<std::string> former_addresses;
   // A replica without a membership, as on an empty disk, first adopts this one.
   Membership default_membership;

@@ -50,7 +50,7 @@ struct Report {
   // The replica's primary needs a successor. Its followers repeat that, because it may not reach
   // the manager.
   bool requests_hand_over = false;
-  // Of a follower with requests_hand_over: it forms a majority with the followers that it reaches.
+  // For a follower with requests_hand_over: it forms a majority with the followers that it reaches.
   bool reaches_follower_majority = false;
   // The positions of status.last_lsn and status.persisted_lsn, if their digests are known.
   LogPosition last_position;

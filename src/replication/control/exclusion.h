@@ -13,7 +13,7 @@ struct Exclusion {
   static constexpr size_t kReplicaCount = 3;
   static constexpr uint8_t kNoReplica = 255;
 
-  // Of the primary, whose changes `sequence_number` counts.
+  // The ballot of the primary, whose changes `sequence_number` counts.
   Ballot ballot = 0;
   uint32_t sequence_number = 0;
   uint8_t replica_index = kNoReplica;

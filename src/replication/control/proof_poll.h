@@ -16,7 +16,7 @@ class ProofPoll {
 
   // A running poll includes the new peer.
   PeerId add_peer(SendFunction send_request);
-  // These two ignore an unknown `peer_id`.
+  // These two functions ignore an unknown `peer_id`.
   void remove_peer(PeerId peer_id);
   void record_reply(PeerId peer_id, uint64_t poll_id);
 

@@ -103,7 +103,7 @@ Status MembershipController::start_change(const Request& request, DoneCallback o
   if (encode(membership) != encode(keeper_.get_state().membership)) {
     if (const Status status = check_new_change(request); !status.ok()) {
       // The replicas may be absent only because they have moved to a new leader.
-      // Those that have just reconnected are admitted meanwhile.
+      // The replicas that have just reconnected are admitted meanwhile.
       keeper_.run_when_stored([this, request, status, on_done = std::move(on_done)]() mutable {
         const bool is_final = check_new_change(request).code() == status.code();
         on_done({is_final ? status.code() : StatusCode::kUnavailable, status.message()});

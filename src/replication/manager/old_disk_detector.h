@@ -37,7 +37,7 @@ class OldDiskDetector {
   void add_position(NodeId node_id, const PersistedPosition& position);
   // The primary of `ballot` has stopped serving, and its last persisted LSN has been raised.
   void record_finished_ballot(NodeId node_id, Ballot ballot);
-  // These skip the delay of persisted_lsn_store_interval.
+  // These functions skip the delay of persisted_lsn_store_interval.
   void store_persisted_lsn(NodeId node_id);
   void store_persisted_lsns();
 

@@ -54,7 +54,7 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
  private:
   struct NewConnection {
     std::optional<MessageChannel> channel;
-    // Of a SetManagers that is not answered yet.
+    // The addresses of a SetManagers that is not answered yet.
     std::vector<std::string> requested_addresses;
   };
   using NewConnectionIterator = std::list<NewConnection>::iterator;

@@ -20,7 +20,7 @@ class BatchApplier {
   // Precondition: `batch` is verified, and continues the previous one.
   void add_batch(ByteView batch);
   Status add_record(Lsn lsn, ByteView payload);
-  // These include the queued records.
+  // These functions include the queued records.
   const FailureLog& get_failure_log() const {
     return failure_log_ ? *failure_log_ : state_.get_failure_log();
   }

@@ -9,7 +9,7 @@
 namespace minitx {
 namespace {
 
-// These bound the lists of a replica that gets no answers from the managers.
+// These constants bound the lists of a replica that gets no answers from the managers.
 constexpr size_t kMaxPinCount = 16;
 constexpr size_t kMaxCheckedPositionCount = 64;
 

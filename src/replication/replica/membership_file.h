@@ -21,8 +21,8 @@ struct MembershipRecord {
   MINITX_FIELDS(cluster_id, membership, address, is_released)
 };
 
-// These return no address and membership version 0 if the file is missing, damaged or from another
-// cluster.
+// These functions return no address and membership version 0 if the file is missing, damaged or
+// from another cluster.
 MembershipRecord decode_membership_record(ClusterId cluster_id, const MirroredValue& value);
 StatusOr<MembershipRecord> read_membership_record(Disk& disk, ClusterId cluster_id);
 StatusOr<Membership> read_stored_membership(Disk& disk, ClusterId cluster_id);

@@ -29,7 +29,7 @@ class ProofRelay {
   };
 
   void send_missing_entries(Client& client);
-  // These return false to close the client's connection.
+  // These functions return false to close the client's connection.
   bool handle_message(Client& client, const WitnessHeartbeat& heartbeat);
   bool handle_message(Client& client, const DataLossClaim& claim);
   bool handle_message(Client& client, const ProofReply& reply);

@@ -51,7 +51,7 @@ class Replica {
   ReplicaStatus get_status() const;
   // Returns nullptr unless the replica is the serving primary.
   const Participant* get_participant() const;
-  // These return nullptr while the replica is loading or has no copy of the node.
+  // These functions return nullptr while the replica is loading or has no copy of the node.
   const NodeState* get_node_state() const;
   Image* get_image();
 

@@ -30,7 +30,7 @@ class TransactionPlan {
   Status assign_transaction(const Minitransaction& transaction, std::span<const NodeConfig> nodes);
   // Returns a plan with one participant and no items.
   static TransactionPlan create_empty_plan(NodeId node_id);
-  // These return a plan with one item per compare item of this plan: the same, or a read.
+  // These functions return a plan with one item per compare item of this plan: the same, or a read.
   TransactionPlan select_compares() const { return convert_compares(ItemKind::kCompare); }
   TransactionPlan read_compared_ranges() const { return convert_compares(ItemKind::kRead); }
   // Returns a plan with the compare and allocate items on the node of `failure`. It cannot commit:
@@ -47,8 +47,8 @@ class TransactionPlan {
 
   // Sets the items and substitutions of `prepare`, which then refer to this plan.
   void fill_prepare(const Share& share, Prepare& prepare) const;
-  // These return false if the sizes in the replies do not match the items. `read_data` and `votes`
-  // have an element per share.
+  // These functions return false if the sizes in the replies do not match the items. `read_data`
+  // and `votes` have an element per share.
   bool fill_success(std::span<Bytes> read_data, uint64_t skipped_reads,
                     std::span<const VoteSummary> votes, TransactionResult& result) const;
   bool fill_failure(const Share& share, const Reply& reply, TransactionResult& result) const;

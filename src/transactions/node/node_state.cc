@@ -11,8 +11,8 @@
 namespace minitx {
 namespace {
 
-// Of the snapshot. Version 3 lacks the log state at its end, version 2 also the terms and the
-// rollback epoch, and version 1 also encodes the open votes differently.
+// The version of the snapshot. Version 3 lacks the log state at its end, version 2 also the terms
+// and the rollback epoch, and version 1 also encodes the open votes differently.
 constexpr uint16_t kStateFormatVersion = 4;
 
 // Has the encoding of `*value`.

@@ -18,7 +18,7 @@ struct ContendedRange {
 // An undecided vote.
 struct LockHolder {
   uint64_t client_id = 0;
-  // Of its first item.
+  // The range of its first item.
   uint64_t offset = 0;
   uint64_t length = 0;
   Duration hold_duration{};
@@ -31,7 +31,7 @@ struct LockHolder {
 struct AwaitedNode {
   NodeId node_id = 0;
   uint64_t dependent_count = 0;
-  // Of the oldest point whose age is known.
+  // The age of the oldest point whose age is known.
   Duration point_age{};
   MINITX_FIELDS(node_id, dependent_count, point_age)
 };

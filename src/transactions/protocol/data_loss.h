@@ -16,7 +16,7 @@ struct DataLossClaim {
   NodeId node_id = 0;
   Lsn persisted_lsn = 0;
   uint64_t persistence_proof = 0;
-  uint64_t term_id = 0;  // Of the primary that sent the proof.
+  uint64_t term_id = 0;  // The term of the primary that sent the proof.
   MINITX_FIELDS(node_id, persisted_lsn, persistence_proof, term_id)
 };
 

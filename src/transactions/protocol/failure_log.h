@@ -92,8 +92,8 @@ class FailureLog {
     return epoch == 0 ? 0 : entries_[epoch - 1].digest;
   }
   FailureLogSummary create_summary() const;
-  // These return a number of leading entries that the other copy certainly has: the copy that
-  // `summary` describes, or the one in which `entries` follow the first `start_epoch`.
+  // These functions return a number of leading entries that the other copy certainly has: the copy
+  // that `summary` describes, or the one in which `entries` follow the first `start_epoch`.
   FailureEpoch find_common_epoch(const FailureLogSummary& summary) const;
   FailureEpoch find_common_epoch(FailureEpoch start_epoch,
                                  std::span<const FailureEntry> entries) const;

@@ -104,7 +104,7 @@ struct Membership {
   std::vector<std::string> managers;
   // The first of `managers` was the only one, and leads alone until another has connected to it.
   bool has_pending_managers = false;
-  // These get the next node ids, each once all its replicas have connected to the leader.
+  // These nodes get the next node ids, each once all its replicas have connected to the leader.
   std::vector<NodeConfig> planned_nodes;
   MINITX_FIELDS(version, nodes, replacements, managers, has_pending_managers, planned_nodes)
 };

@@ -15,7 +15,7 @@ struct PrimaryTerm {
   uint64_t id = 0;
   // The term is the first in its log after a loss acceptance.
   bool is_forced = false;
-  // Of the node's latest failure entry that the primary knew at its promotion.
+  // The ballot of the node's latest failure entry that the primary knew at its promotion.
   Ballot known_ballot = 0;
   bool operator==(const PrimaryTerm&) const = default;
   MINITX_FIELDS(ballot, id, is_forced, known_ballot)

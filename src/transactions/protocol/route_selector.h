@@ -63,7 +63,7 @@ class RouteSelector {
   // Call when a probe of the primary starts. Tests the other routes if it stays unanswered.
   void schedule_route_probes();
 
-  // These report what has become of the last open_route.
+  // These functions report what has become of the last open_route.
   void record_welcome(Ballot ballot);
   void record_refusal() { was_refused_ = true; }
   void record_timeout_after_welcome();

@@ -35,7 +35,7 @@ struct AttemptId {
 
 // Lock queue order: the lower, the older.
 struct Priority {
-  Duration start_time{};  // Of the first attempt; see StartTimeClock.
+  Duration start_time{};  // The start of the first attempt; see StartTimeClock.
   AttemptId attempt_id;
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
   auto operator<=>(const Priority&) const = default;
@@ -44,7 +44,7 @@ struct Priority {
 
 // An AllocationReference whose target is given as a position in a participant's vote.
 struct Substitution {
-  uint32_t item_position = 0;  // Of the write item in the Prepare. Ascending.
+  uint32_t item_position = 0;  // The index of the write item in the Prepare. Ascending.
   uint32_t data_offset = 0;
   uint8_t width = 0;
   uint32_t participant_index = 0;
@@ -105,7 +105,7 @@ struct NodeAddress {
 // What a Prepare does to the reservation that its client and its start time name.
 enum class ReservationStep : uint8_t {
   kNone,
-  // These three have one participant, and run after a wait in `reservation_queue`.
+  // The next three steps have one participant, and run after a wait in `reservation_queue`.
   kWait,
   kAcquire,        // Reserves the byte at that address, and the compare items.
   kAcquireAndUse,  // Likewise, but the reservation ends unless a compare fails.
@@ -157,7 +157,7 @@ struct Prepare {
 // What the other participants must know of one yes vote.
 struct VoteSummary {
   NodeId node_id = 0;
-  Lsn lsn = 0;                        // Of the vote record; 0 if there is none.
+  Lsn lsn = 0;                        // The LSN of the vote record; 0 if there is none.
   std::vector<uint64_t> allocations;  // The results of the allocate items, concatenated.
   MINITX_FIELDS(node_id, lsn, allocations)
 };
@@ -201,7 +201,7 @@ struct Reply {
   Bytes data;
   // To a client whose start times are behind: the highest that the node has seen. Otherwise 0.
   Duration latest_start_time{};
-  FailureEpoch failure_epoch = 0;  // Of the sender, for kUnknown to a resolver.
+  FailureEpoch failure_epoch = 0;  // The epoch of the sender, for kUnknown to a resolver.
   // 0 for a peer, and if the connection has had this persisted_lsn before.
   uint64_t persistence_proof = 0;
   uint64_t position_proof = 0;
@@ -238,7 +238,7 @@ enum class QueryMode : uint8_t { kPoll, kSeal, kRevoke };
 struct Query {
   static constexpr MessageType kType = 21;
   AttemptId attempt_id;
-  Token token = 0;  // Of the connection on which the receiver gets the prepare.
+  Token token = 0;  // The token of the connection on which the receiver gets the prepare.
   QueryMode mode = QueryMode::kPoll;
   Priority waiter_priority;  // For kPoll: the oldest request that the attempt blocks.
   // For kPoll: the prepare may still be on its way, so the query forces no abort.

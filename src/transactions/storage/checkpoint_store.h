@@ -70,7 +70,7 @@ class CheckpointStore {
   Manifest manifest_;
   uint64_t version_ = 0;
   ExtentAllocator allocator_;
-  // Of the stored manifest, while another is staged.
+  // The extents of the stored manifest, while another is staged.
   std::vector<Extent> replaced_extents_;
   std::multiset<uint64_t> pinned_versions_;
   std::deque<RetiredExtents> retired_;

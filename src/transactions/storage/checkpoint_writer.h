@@ -37,7 +37,7 @@ class CheckpointWriter {
   enum class Phase : uint8_t { kIdle, kCopying, kWaitingForLog, kCommitting };
 
   void run_step();
-  // These return false if the next chunk has to be loaded first.
+  // These functions return false if the next chunk has to be loaded first.
   bool copy_next_extent();
   bool begin_next_chunk();
   // Returns by how many bytes the log is ahead of the schedule of the checkpoint.

@@ -51,8 +51,8 @@ uint64_t sum_padded_sizes(std::span<const Extent> extents);
 Status verify_extents(const Disk& disk, std::span<const Extent> extents, ByteView buffer,
                       uint64_t chunk_bytes);
 
-// These transfer all extents concurrently, and report the first error when all have finished.
-// Precondition: !extents.empty().
+// These functions transfer all extents concurrently, and report the first error when all have
+// finished. Precondition: !extents.empty().
 void read_extents(File& file, std::span<const Extent> extents, AlignedBuffer& buffer,
                   DiskCallback callback);
 void write_extents(File& file, std::span<const Extent> extents, ByteView buffer,

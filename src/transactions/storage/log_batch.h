@@ -14,10 +14,10 @@ using RecordVisitor = absl::FunctionRef<Status(Lsn lsn, ByteView payload)>;
 
 // Followed by `record_count` records, each a 32-bit size and a payload.
 struct BatchHeader {
-  uint64_t checksum = 0;  // Of the rest of the batch.
+  uint64_t checksum = 0;  // The checksum of the rest of the batch.
   uint32_t size = 0;      // Includes this header.
   uint32_t record_count = 0;
-  Lsn previous_lsn = 0;  // Of the record before the batch.
+  Lsn previous_lsn = 0;  // The LSN of the record before the batch.
   Lsn first_lsn = 0;
 
   Lsn get_last_lsn() const { return first_lsn + record_count - 1; }

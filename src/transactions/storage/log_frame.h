@@ -10,10 +10,10 @@
 namespace minitx {
 
 struct FrameHeader {
-  // Of the rest of the header. Its seed depends on the log id and the frame's offset, so neither
-  // another log's frame nor user data can pass as a header.
+  // The checksum of the rest of the header. Its seed depends on the log id and the frame's offset,
+  // so neither another log's frame nor user data can pass as a header.
   uint64_t checksum = 0;
-  // Of the previous frame of the segment, or 0.
+  // The checksum of the previous frame of the segment, or 0.
   uint64_t previous_checksum = 0;
   // Numbers the segments of a log. It excludes the stale frames of a recycled file.
   uint64_t segment_sequence = 0;

@@ -57,7 +57,7 @@ class LogIndex {
   uint64_t span_bytes_;
 };
 
-// These maintain the ascending list of the last LSN of each ballot.
+// These functions maintain the ascending list of the last LSN of each ballot.
 inline void extend_ballot_ends(std::vector<Lsn>& ballot_ends, Lsn lsn) {
   if (ballot_ends.empty() || get_lsn_ballot(ballot_ends.back()) != get_lsn_ballot(lsn)) {
     ballot_ends.push_back(lsn);

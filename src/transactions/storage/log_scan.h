@@ -56,9 +56,9 @@ struct LogScan {
   std::string torn_file_name;
   // Lacks the frames that end at or before the checkpoint.
   SpanCache span_cache;
-  // Of all segments in the directory, including those of other logs.
+  // The names of all segments in the directory, including those of other logs.
   std::vector<std::string> file_names;
-  // Of the segments of this log that lack kSegmentNameSuffix.
+  // The names of the segments of this log that lack kSegmentNameSuffix.
   std::vector<std::string> legacy_file_names;
 };
 

@@ -27,7 +27,7 @@ struct ChunkUsage {
 // The lines of a chunk that a checkpoint copies.
 enum class CopyMode : uint8_t {
   kChangedLines,
-  kLinesSinceBase,  // These replace the extents after get_base_extents.
+  kLinesSinceBase,  // These lines replace the extents after get_base_extents.
   kNonzeroLines,    // A full copy, which replaces all extents.
 };
 

@@ -17,7 +17,7 @@ constexpr uint32_t kFormatVersion = 4;
 constexpr uint32_t kMinFormatVersion = 1;
 
 struct CopyHeader {
-  uint64_t checksum = 0;  // Of the rest of the header and the payload.
+  uint64_t checksum = 0;  // The checksum of the rest of the header and the payload.
   uint32_t magic = kMirroredMagic;
   uint32_t version = kFormatVersion;
   uint64_t generation = 0;

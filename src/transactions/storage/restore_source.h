@@ -11,7 +11,7 @@ namespace minitx {
 inline constexpr const char* kRestoreSourceName = "restore-source";
 
 struct RestoreSource {
-  ClusterId cluster_id = 0;  // Of the new cluster.
+  ClusterId cluster_id = 0;  // The id of the new cluster.
   uint64_t backup_id = 0;
   MINITX_FIELDS(cluster_id, backup_id)
 };

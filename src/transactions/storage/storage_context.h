@@ -18,11 +18,11 @@ struct StorageStatistics {
   uint64_t checkpoint_written_bytes = 0;
   uint64_t checkpoint_stored_bytes = 0;
   uint64_t checkpoint_read_bytes = 0;  // By loads of chunks.
-  uint64_t unloaded_bytes = 0;         // Of checkpoint_stored_bytes.
+  uint64_t unloaded_bytes = 0;         // A part of checkpoint_stored_bytes.
   uint64_t loading_chunk_count = 0;
   uint64_t scrubbed_bytes = 0;
   uint64_t damaged_chunk_count = 0;  // Found by any read of the checkpoint.
-  TimePoint checkpoint_time;         // Of the latest completion, or of open.
+  TimePoint checkpoint_time;         // The time of the latest completion, or of open.
 };
 
 struct StorageContext {

@@ -17,7 +17,7 @@
 namespace minitx::bench {
 namespace {
 
-// Of a client whose last request got no answer, as opposed to a wrong one.
+// The exit code of a client whose last request got no answer, as opposed to a wrong one.
 constexpr int kUnansweredExitCode = 3;
 
 bool is_unanswered(const Status& status) {

@@ -16,7 +16,7 @@ constexpr size_t kKeysPerUpdate = 2;
 
 struct Layout {
   KvOptions options;
-  uint32_t keys_per_node = 0;  // Of one client.
+  uint32_t keys_per_node = 0;  // The key count of one client.
   uint64_t key_stride_bytes = kValueBytes;
   OutcomeTracker outcomes;
 };

@@ -66,7 +66,7 @@ class JobWorker : public bench::Worker {
  private:
   struct Slot {
     fs::Trace trace;
-    bool has_unknown_outcome = false;  // Of a create of the next file.
+    bool has_unknown_outcome = false;  // Applies to the create of the next file.
     std::optional<ListingCheck> listing;
     uint32_t directory_index = 0;
     uint64_t cursor = 0;

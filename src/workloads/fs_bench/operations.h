@@ -55,7 +55,7 @@ struct Plan {
   FileState next_state;
   // The name that the operation adds, removes or looks up.
   Location location;
-  // Of the new inode, or of the new blocks.
+  // The node of the new inode, or of the new blocks.
   NodeId node_id = 0;
   uint64_t bitmap_index = 0;
   // This is set for a new external file.

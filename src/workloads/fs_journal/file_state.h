@@ -56,7 +56,7 @@ uint32_t make_frame_sequence(uint32_t name_variant, uint32_t frame_index);
 std::string make_run_prefix(uint32_t run_id);
 std::string make_name(FileKey key, const Location& location);
 inline constexpr size_t kRunPrefixLength = 9;
-// These return whether make_run_prefix, or make_name, can have returned `name`.
+// These functions return whether make_run_prefix, or make_name, can have returned `name`.
 bool is_run_prefix(std::string_view name);
 bool is_run_name(const std::string& name);
 std::string make_link_target(FileKey key);

@@ -33,9 +33,9 @@ struct LockOwner {
 
   // Maintained by the LockTable.
   State state = State::kIdle;
-  bool is_stalled = false;  // Of a holder: its decision is overdue.
+  bool is_stalled = false;  // For a holder: its decision is overdue.
   TimePoint hold_time;
-  LockOwner* blocker = nullptr;  // Of a waiter, unless it is ready.
+  LockOwner* blocker = nullptr;  // Set for a waiter that is not ready.
   std::vector<LockOwner*> blocked_owners;
 };
 
@@ -46,13 +46,13 @@ class LockTable {
   // Returns a holder that conflicts with `accesses`, or nullptr.
   LockOwner* find_holder(std::span<const Access> accesses) const;
   bool has_stalled_holder(std::span<const Access> accesses) const;
-  // These return a waiter before `owner` that conflicts with it, or nullptr.
+  // These functions return a waiter before `owner` that conflicts with it, or nullptr.
   LockOwner* find_earlier_waiter(const LockOwner& owner) const;
   LockOwner* find_batched_waiter(const LockOwner& owner) const;
   // Skips those whose root holder is stalled, and the earlier waiters of their groups.
   LockOwner* find_unstalled_waiter(const LockOwner& owner) const;
 
-  // These set the locked or awaited bits in `window`, which lies inside one bucket.
+  // These functions set the locked or awaited bits in `window`, which lies inside one bucket.
   void mark_held_bits(uint64_t window_offset, std::span<uint8_t> window) const {
     holders_.mark_bits(window_offset, window);
   }

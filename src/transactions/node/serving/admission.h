@@ -7,7 +7,7 @@
 
 namespace minitx {
 
-// Of the requests that wait or hold locks, and of the held replies.
+// The memory of the requests that wait or hold locks, and of the held replies.
 struct MemoryUsage {
   size_t node_bytes = 0;
   size_t client_bytes = 0;

@@ -127,7 +127,7 @@ class Executor {
   QueuePolicy queue_policy_;
   DependencyGate dependency_gate_;
   absl::btree_set<Priority> resource_waiters_;
-  size_t deferred_bytes_ = 0;  // Of the requests in Stage::kDeferred.
+  size_t deferred_bytes_ = 0;  // The size of the requests in Stage::kDeferred.
   Timer drain_timer_{context_.scheduler};
   // The requests whose points or resources have arrived, with the stage in which they waited.
   std::deque<std::pair<AttemptId, Request::Stage>> resumed_requests_;

@@ -40,7 +40,7 @@ class OutputGate {
   const ReplyQueue& replies_;
   absl::btree_map<Token, std::deque<Waiter>> waiters_;  // No queue is empty.
   absl::btree_set<Token> resumed_tokens_;
-  Token last_token_ = 0;  // Of the last popped waiter.
+  Token last_token_ = 0;  // The token of the last popped waiter.
 };
 
 }  // namespace minitx

@@ -25,7 +25,7 @@ struct ReplyTiming {
 
 // What a reply waits for, besides the replication of its local point (S12).
 struct ReplyCondition {
-  bool await_persistence = false;   // Of the local point.
+  bool await_persistence = false;   // Waits for the local point.
   bool await_confirmation = false;  // For replies that show bytes without a new record (S13).
   Lsn persisted_lsn = 0;            // Any other record that must be persisted.
   ReplyTiming timing;
@@ -79,7 +79,7 @@ class ReplyQueue {
     ReplyTiming timing;
     AttemptId attempt_id;
     Verdict verdict = Verdict::kCommitted;
-    Lsn local_lsn = 0;  // Of its point on this node, or 0.
+    Lsn local_lsn = 0;  // The LSN of its point on this node, or 0.
     // If this is null, the reply is plain, and has the remaining fields.
     std::unique_ptr<Reply> reply;
     TimePoint origin_time;
@@ -127,7 +127,7 @@ class ReplyQueue {
   ObjectPool<PendingReply> pending_pool_;
   Reply plain_reply_;
   ReplyPacker packer_;
-  Watermark proofs_;  // Of the last persisted LSN that was sent.
+  Watermark proofs_;  // The proofs of the last persisted LSN that was sent.
   absl::btree_set<std::pair<Lsn, Token>> watches_;
 };
 

@@ -36,7 +36,7 @@ struct Request : LockOwner {
   Prepare prepare;
   RequestCost cost;
   BudgetCharge charge;
-  AccessMasks access_masks;  // Of the merged `accesses`.
+  AccessMasks access_masks;  // The masks of the merged `accesses`.
 
   Stage stage = Stage::kRunning;
   TimePoint arrival_time;

@@ -31,7 +31,7 @@ class UnpersistedWrites {
     uint32_t length;
     uint8_t mask_byte;
     Lsn lsn;
-    Lsn highest_lsn;  // Of this run and all earlier ones.
+    Lsn highest_lsn;  // The maximum of this run and all earlier ones.
     uint64_t previous_serial;
   };
 

@@ -11,9 +11,9 @@ constexpr int kMinShareDivisor = 4;
 // them. One read from a proxy can deliver hundreds that would bypass the queues.
 constexpr Duration kMaxPassTime = 20ms;
 constexpr size_t kMaxBacklogBytes = size_t{4} << 20;
-// These limit the unpersisted bulk updates: the second for kSharingDuration after each small
-// or early request. The first is below ReplicaOptions::max_unpersisted_bytes, where every update
-// waits.
+// These constants limit the unpersisted bulk updates: the second for kSharingDuration after each
+// small or early request. The first is below ReplicaOptions::max_unpersisted_bytes, where every
+// update waits.
 constexpr size_t kMaxBulkBytes = size_t{32} << 20;
 constexpr size_t kMaxSharedBulkBytes = size_t{4} << 20;
 constexpr Duration kSharingDuration = 10s;

@@ -87,8 +87,8 @@ struct CommitRecord {
 struct VoteCommitRecord {
   static constexpr RecordType kType = RecordType::kVoteCommit;
   CommitRecord commit;
-  // Of the write items in the vote's Prepare whose data is the resulting bytes. Ascending.
-  // `commit.writes` lacks them.
+  // The positions of the write items in the vote's Prepare whose data is the resulting bytes.
+  // Ascending. `commit.writes` lacks them.
   std::vector<uint32_t> item_positions;
   MINITX_COMPACT_FIELDS(commit, item_positions)
 };
@@ -111,7 +111,7 @@ struct UndoRecord {
 // wrote it.
 struct RetirementRecord {
   static constexpr RecordType kType = RecordType::kRetirement;
-  Lsn retired_lsn = 0;  // Of the commit record.
+  Lsn retired_lsn = 0;  // The LSN of the commit record.
   MINITX_FIELDS(retired_lsn)
 };
 

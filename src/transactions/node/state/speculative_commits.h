@@ -19,7 +19,7 @@ namespace minitx {
 class SpeculativeCommits {
  public:
   struct Commit {
-    Lsn lsn = 0;  // Of the commit record.
+    Lsn lsn = 0;  // The LSN of the commit record.
     AttemptId attempt_id;
     DependencyVector remote_points;
     std::vector<UndoItem> undo_items;

@@ -17,8 +17,8 @@ namespace minitx::fs_bench {
 namespace {
 
 constexpr uint32_t kMaxSpareBlockCount = 3;
-// Of all reads, in percent. Together with the lookups among the reads of records, a fifth of the
-// lookups are for absent names. The remaining reads get the attributes of a frame.
+// The shares of all reads, in percent. Together with the lookups among the reads of records, a
+// fifth of the lookups are for absent names. The remaining reads get the attributes of a frame.
 constexpr uint32_t kRecordReadPercent = 10;
 constexpr uint32_t kAbsentLookupPercent = 10;
 constexpr uint32_t kFrameLookupPercent = 33;
