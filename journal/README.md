@@ -63,6 +63,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [host-links](host-links.md) | Links between proxies, shared rings, and slots that follow the traffic. |
 | | [tls](tls.md) | A server certificate and a token, with resumption. |
 | | [client-threads](client-threads.md) | A blocked caller runs the event loop itself. |
+| | [client-wake-ups](client-wake-ups.md) | Wake-ups of clients, clients per proxy thread, pacing constants and huge pages. |
 | | [client-cost](client-cost.md) | The bytes and the CPU time of a file-system operation, and what is left. |
 | File system | [filesystem-directory-index](filesystem-directory-index.md) | A hash index that inserts in one exchange. |
 | | [filesystem-placement](filesystem-placement.md) | New directories avoid a node that is down, and why paths have no replicated version. |
