@@ -38,6 +38,17 @@ That holds until the primary itself is replaced and runs on, because an election
 Without the rule `fresh_ballot_tags`, 16 of 300 seeds of `stopped_clocks` fail with `dependency_cycle`. At first none did: the fault also cut the frozen primary and its client off from
 their own proxies, so no stale read could travel. It now leaves them connected.
 
+## A primary with reverted memory
+
+A review found what the model lacks: a live snapshot reverts the primary alone, and no failover happens meanwhile. Its ballot is still current, so the tags confirmed old bytes for a client
+whose connection had been idle. A read round had exposed that revert, because the follower's answer has an LSN that the primary has not sent.
+
+| Option | Result |
+|---|---|
+| The tag covers the follower's last LSN | Rejected: it would change with each batch. |
+| A follower withdraws its tag while it has no primary | Rejected: the reverted primary's first heartbeat would restore it. |
+| **A follower draws a new incarnation when it loses its primary** | Chosen. The primary learns it only from an acknowledgment, which fails after a revert. That adds 8 to 10 bytes to each. |
+
 ## Measurements
 
 `measure_scale.py --nodes 16 --replicas 3 --node-size 256MiB --clients 320 --duration 3s --rate 12000 --read-ratio 4`, three alternating runs against 2fe0c6d. Other loads ran on the

@@ -12,7 +12,7 @@ namespace minitx {
 // Names one replica process and the highest ballot that it has promised. 0 matches nothing.
 using BallotTag = uint64_t;
 
-// `incarnation` is random, and constant while the replica's process runs.
+// `incarnation` is random, and changes when the replica restarts or loses its primary.
 constexpr BallotTag make_ballot_tag(uint64_t incarnation, Ballot ballot) {
   return incarnation + ballot;
 }

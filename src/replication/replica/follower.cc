@@ -58,6 +58,7 @@ void Follower::disconnect() {
   acknowledgment_timer_.cancel();
   ++session_id_;
   session_ = {};
+  incarnation_ = scheduler_.generate_random();
   if (copy_.has_incomplete_import()) copy_.abort_import();
   observer_.handle_follower_change();
 }
@@ -255,6 +256,7 @@ bool Follower::handle_piece(ByteView piece) {
 }
 
 void Follower::handle_detector_change() {
+  if (!has_primary()) incarnation_ = scheduler_.generate_random();
   // The primary must resume its frequent heartbeats before primary_timeout expires.
   if (!primary_detector_.is_monitored()) schedule_acknowledgment(Duration::zero());
   observer_.handle_follower_change();
@@ -308,7 +310,8 @@ void Follower::send_acknowledgment() {
                              .latest_sync_latency = copy_.get_latest_sync_latency(),
                              .is_log_full = copy_.is_log_full(),
                              .lacks_space_for_copy = lacks_space_for_copy(),
-                             .is_primary_monitored = primary_detector_.is_monitored()};
+                             .is_primary_monitored = primary_detector_.is_monitored(),
+                             .incarnation = incarnation_};
   if (session_.phase == Phase::kStreaming) {
     acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
     acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();

@@ -103,7 +103,9 @@ class Follower {
   Scheduler& scheduler_;
   LocalCopy& copy_;
   Observer& observer_;
-  const uint64_t incarnation_ = scheduler_.generate_random();
+  // Changes whenever the primary is lost. A primary whose memory has been reverted meanwhile
+  // then fails on the AppendReply that has the new value, so no proxy confirms its reads.
+  uint64_t incarnation_ = scheduler_.generate_random();
   bool is_voter_ = false;
   bool has_refused_old_primary_ = false;
   uint64_t acknowledgment_count_ = 0;

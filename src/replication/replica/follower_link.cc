@@ -203,6 +203,7 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   progress_.is_disk_healthy = acknowledgment.is_disk_healthy;
   session_.is_log_full = acknowledgment.is_log_full;
   session_.is_primary_monitored = acknowledgment.is_primary_monitored;
+  session_.incarnation = acknowledgment.incarnation;
   update_reader_retention();
   update_discard_check(acknowledgment.lacks_space_for_copy);
   if (session_.phase < Phase::kReading) {

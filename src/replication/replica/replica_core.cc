@@ -281,9 +281,13 @@ void ReplicaCore::close_tool(uint64_t tool_id) {
 void ReplicaCore::raise_ballot(Ballot ballot) {
   if (ballot <= ballot_) return;
   ballot_ = copy_.raise_ballot(ballot);
-  network_.publish_ballot_tag(make_ballot_tag(follower_.get_incarnation(), ballot_));
+  publish_ballot_tag();
   step_down();
   follower_.disconnect();
+}
+
+void ReplicaCore::publish_ballot_tag() {
+  network_.publish_ballot_tag(make_ballot_tag(follower_.get_incarnation(), ballot_));
 }
 
 bool ReplicaCore::handle_message(const Promote& promotion) {
@@ -313,6 +317,7 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
 }
 
 void ReplicaCore::handle_follower_change() {
+  publish_ballot_tag();
   manager_.schedule_report();
   if (follower_.is_hand_over_requested() && find_node() != nullptr) {
     follower_prober_.start_probes(config_, create_hello(ConnectionPurpose::kAdministration),

@@ -59,6 +59,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void start_serving();
   void start_hand_over(std::string_view reason);
   void step_down();
+  void publish_ballot_tag();
   void update_image_location();
   void check_missing_copy();
   bool may_get_exit_permission() const;

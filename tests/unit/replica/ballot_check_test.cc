@@ -210,6 +210,25 @@ SAFETY_RULE_TEST_F(BallotCheckTest, ReplyOfADeposedPrimaryIsNotUsed, SafetyRule:
   EXPECT_EQ(coordinator_->get_failure_epoch(), get_failure_epoch());
 }
 
+// The paused primary is in the state of one whose memory has been reverted to the start of the
+// pause. Its followers could then have later updates of the same ballot.
+TEST_F(BallotCheckTest, FollowersThatHaveLostThePrimaryConfirmNoReadUntilItHearsFromThem) {
+  start_checked_cluster(3);
+  get_manager().kill();
+  get_replica(0).process->pause();
+  for (const size_t index : {1, 2}) {
+    world_.get_network().partition_hosts(get_replica(0).address, get_replica(index).address);
+  }
+  wait_until([&] {
+    return !get_replica(1).get_status().has_primary && !get_replica(2).get_status().has_primary;
+  });
+  get_replica(0).process->resume();
+  EXPECT_FALSE(execute_read().committed);
+  world_.get_network().heal_partitions();
+  open_check();
+  EXPECT_LT(count_appends_of_reads(), 10);
+}
+
 TEST_F(BallotCheckTest, ChecksResumeAfterAFailover) {
   start_checked_cluster(3);
   get_replica(0).kill();
