@@ -160,6 +160,7 @@ TEST_F(AbandonedTermTest, RevertedRecoveryDoesNotWinAgainstAMajority) {
   wait_until_healthy();
   replace_client();
   ASSERT_TRUE(execute(Minitransaction().add(0, 0, 100)).committed);
+  wait_until_synced(0);
   kill_replicas();
   get_replica(2).disk.restore_snapshot(abandoned_disk);
   for (const size_t index : {0, 1, 2}) start_machine(get_replica(index));
