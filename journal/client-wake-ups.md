@@ -14,7 +14,7 @@ Each client runs 75 updates/s, so it finds nothing in the CPU's caches; [client-
 and its reply, and one more per further participant. The load generator's 320 processes thus cost 100 to 115 µs per operation, and the second target allows 70 µs for everything.
 
 *Concurrent* figures below come from two clusters that ran at the same time on an overloaded machine, each with 40 relayed clients and 3,000 updates/s.
-*Alternating* ones come from `measure_scale.py --per-process --nodes 16 --replicas 3 --node-size 256MiB --clients 320 --duration 4s --rate 24000` on an otherwise idle 32-core VM, with the host journal.
+*Alternating* ones come from `measure_scale.py --per-process --nodes 16 --replicas 3 --node-size 256MiB --clients 320 --duration 4s --rate 24000` on an otherwise idle 32-core VM. All of those builds included the [host journal](host-journal.md), and the figures do not hold without it.
 Its hypervisor withheld up to 21% of the CPU time, so the runs differ more than many options do.
 
 ## One reply-probe timer per client: kept

@@ -77,3 +77,13 @@ Between hosts the gain is visible, because each confirmation also crossed two pr
 | Server hosts, µs per update with its reads | 973, 941, 1,044 | 828, 774, 832 |
 | The clients' proxy, likewise | 174, 159, 164 | 210, 188, 212 |
 | Clients, likewise | 514, 520, 542 | 493, 526, 521 |
+
+One blocking C++ client on one machine gains too, although its connection to the primary is direct. `time_interfaces.py` on 16 nodes of three replicas, twice, at the same time as 0.4.0 and beside other loads.
+These compare whole releases, so the 16 MiB row may have other causes.
+
+| Median read, µs | 0.4.0 | The proxy confirms |
+|---|---|---|
+| 8 bytes | 157, 239 | 112, 150 |
+| 1 MiB | 1,124, 1,419 | 871, 1,085 |
+| 16 MiB | 33,561, 32,303 | 18,756, 21,602 |
+| 128 bytes on each of two nodes, which the primaries confirm | 231, 280 | 232, 276 |
