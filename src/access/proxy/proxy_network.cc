@@ -50,6 +50,7 @@ StatusOr<std::unique_ptr<Network>> create_process_network(EventLoop& loop,
   routing.credential = routing.token.empty() ? Credential::kCluster : credential;
   routing.traffic_class = is_server ? TrafficClass::kServer : TrafficClass::kClient;
   routing.limits = options.limits;
+  routing.always_relays_locally = config.settings.always_relay_local_replicas;
   SocketSet& sockets = tcp_network->get_socket_set();
   std::unique_ptr<Network> network = std::move(tcp_network);
   if (config.settings.use_proxy) {

@@ -38,6 +38,8 @@ enum class SafetyRule : uint8_t {
   kStoredMembership,            // Replicas keep the membership on disk.
   kPersistLogBeforeCheckpoint,  // A checkpoint holds no change that the log can lose.
   kRestoredAborts,              // A restore aborts the votes that were aborted after the cut.
+  kJournalRevocation,  // A follower is fenced only once its proxy acknowledges nothing more.
+  kJournalRecovery,    // A restart extends the log by the host journal.
   // A unit test disables each of these; see SAFETY_RULE_TEST_F.
   kIntactMajority,     // An election without voters needs half of the copies intact.
   kReplicaWatermarks,  // A copy that ends below its watermark counts as empty.
@@ -58,6 +60,9 @@ enum class SafetyRule : uint8_t {
   kStoredPromises,     // A manager's vote counts only once it is synced.
   kKeptDamagedCopy,    // Damaged data stays until its replacement is durable.
   kMeasuredBacklog,    // S11: early results cover only as many bytes as the disks write in time.
+  kJournalDamage,      // A missing, old or damaged host journal makes the copy damaged.
+  kJournalSeal,        // A follower seals the host journal before it reads it.
+  kJournalWitness,     // A witness first obtains the records that its proxy has acknowledged.
   kSharedPoints,       // S17
   kPersistenceProofs,  // S17
   kLogDigests,         // Equal LSNs name equal logs only if their digests are equal too.

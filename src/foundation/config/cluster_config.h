@@ -71,6 +71,12 @@ struct Settings {
   // True: a proxy relays between the clients and servers of its own host even if the clients are
   // few.
   bool always_relay_local_clients = false;
+  // False: each follower syncs every batch itself, also behind a proxy.
+  bool use_host_journal = true;
+  // True: replicas on one host replicate through its proxy, and so use the host journal, even while
+  // the host is not busy. It is off because that slows the early acknowledgments of a lone client.
+  // Turn it on to test the journal on one machine. See journal/host-journal.md.
+  bool always_relay_local_replicas = false;
   // The default is the port below the lowest one of the cluster.
   std::optional<uint16_t> proxy_port;
   // Above these rates, a proxy coalesces its output to other hosts and to local servers.
@@ -98,6 +104,8 @@ void visit_settings(SettingsType& settings, Visitor visit) {
   visit("tls_resumption", settings.tls_resumption);
   visit("use_proxy", settings.use_proxy);
   visit("always_relay_local_clients", settings.always_relay_local_clients);
+  visit("use_host_journal", settings.use_host_journal);
+  visit("always_relay_local_replicas", settings.always_relay_local_replicas);
   visit("proxy_port", settings.proxy_port);
   visit("proxy_packets_per_second", settings.proxy_packets_per_second);
   visit("proxy_wake_ups_per_second", settings.proxy_wake_ups_per_second);

@@ -36,11 +36,25 @@ StatusOr<StoredCopy> StoredCopy::open(Disk& disk, ClusterId cluster_id, NodeId n
                           scan_log_prefix(disk, manifest->anchor, segment, kSpanBytes, damage));
   StoredCopy copy(disk, *std::move(manifest), std::move(scan));
   copy.log_damage_ = damage;
+  MINITX_RETURN_IF_ERROR(copy.read_journal());
   copy.persisted_lsn_ = std::max(persisted_lsn, copy.manifest_.persisted_lsn);
   if (disk.has_file(kExtentFileName)) {
     MINITX_ASSIGN_OR_RETURN(copy.extent_file_, open_extent_file(disk));
   }
   return copy;
+}
+
+Status StoredCopy::read_journal() {
+  StatusOr<Bytes> tail = read_journaled_tail(*disk_, manifest_.anchor.log_id, get_last_lsn());
+  if (tail.status().code() == StatusCode::kCorruption) {
+    if (log_damage_.ok()) log_damage_ = tail.status();
+    return {};
+  }
+  MINITX_ASSIGN_OR_RETURN(journaled_tail_, std::move(tail));
+  return visit_batches(journaled_tail_, [this](ByteView batch) {
+    extend_ballot_ends(scan_.ballot_ends, get_batch_header(batch).get_last_lsn());
+    return Status();
+  });
 }
 
 uint64_t StoredCopy::compute_fingerprint() const {
@@ -62,10 +76,13 @@ Status StoredCopy::restore_snapshot(NodeState& state, ByteView* log_state) const
 
 Status StoredCopy::replay_records(Lsn last_lsn, RecordVisitor visitor) const {
   const LogAnchor& anchor = manifest_.anchor;
-  return replay_log_index(*disk_, anchor.log_id, scan_.index, anchor.checkpoint_lsn,
-                          [&](Lsn lsn, ByteView payload) {
-                            return lsn <= last_lsn ? visitor(lsn, payload) : Status();
-                          });
+  const auto visit_record = [&](Lsn lsn, ByteView payload) {
+    return lsn <= last_lsn ? visitor(lsn, payload) : Status();
+  };
+  MINITX_RETURN_IF_ERROR(
+      replay_log_index(*disk_, anchor.log_id, scan_.index, anchor.checkpoint_lsn, visit_record));
+  return visit_batches(journaled_tail_,
+                       [&](ByteView batch) { return visit_records(batch, visit_record); });
 }
 
 Status StoredCopy::read_extent(const Extent& extent, AlignedBuffer& buffer) const {

@@ -42,11 +42,13 @@ class StoredCopy {
   StoredCopy(Disk& disk, Manifest manifest, LogScan scan)
       : disk_(&disk), manifest_(std::move(manifest)), scan_(std::move(scan)) {}
 
+  Status read_journal();
   Status read_extent(const Extent& extent, AlignedBuffer& buffer) const;
 
   Disk* disk_;
   Manifest manifest_;
   LogScan scan_;
+  Bytes journaled_tail_;  // See read_journaled_tail.
   Status log_damage_;
   Lsn persisted_lsn_ = 0;
   std::unique_ptr<File> extent_file_;

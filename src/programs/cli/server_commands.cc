@@ -6,6 +6,7 @@
 #include "cli/logging.h"
 #include "config/cluster_file.h"
 #include "proxy/proxy.h"
+#include "server/host_journals.h"
 #include "server/process_filter.h"
 #include "server/server.h"
 
@@ -77,7 +78,7 @@ void register_server_commands(CLI::App& app) {
   CLI::App& proxy = add_server_command(
       app, "proxy", "Run the proxy of this machine's connections in the foreground", options,
       [](const ServerOptions& values, const ClusterConfig& config) {
-        return run_proxy(config, values.thread_count);
+        return run_proxy(config, values.thread_count, make_host_journal_creator(config));
       });
   proxy.add_option("--threads", options->thread_count, "Default: one per 4 cores, up to 8")
       ->check(CLI::Range(size_t{1}, kMaxProxyThreadCount));

@@ -1,8 +1,8 @@
 if(MINITX_BUILD_TESTS)
   find_package(CLI11 REQUIRED)
   minitx_add_module(simulator DEPENDS
-    minitx_backup minitx_coordinator minitx_links minitx_manager minitx_replica
-    minitx_salvage minitx_simulated_env)
+    minitx_backup minitx_coordinator minitx_host_journal minitx_links minitx_manager
+    minitx_replica minitx_salvage minitx_simulated_env)
 
   add_executable(minitx_simulator_program main.cc)
   set_target_properties(minitx_simulator_program PROPERTIES OUTPUT_NAME minitx_simulator)

@@ -243,6 +243,8 @@ void add_proxies(Scenario& scenario, Random& random) {
   proxies.min_local_client_count = random.draw_choice({0, 100});
   if (random.draw_chance(0.5)) proxies.timeouts.ping_interval = 50ms;
   proxies.search_interval = random.draw_choice<Duration>({100ms, 2s});
+  proxies.journal.ring_bytes = random.draw_choice<uint64_t>({16, 64, 256}) * kDiskBlockBytes;
+  proxies.journal.max_hold_time = random.draw_choice<Duration>({5ms, 60ms, 60ms, 1s});
   scenario.fault_kinds.insert(scenario.fault_kinds.end(), scenario.fault_kinds.size() / 4 + 1,
                               kFailProxy);
 }

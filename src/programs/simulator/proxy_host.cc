@@ -24,13 +24,17 @@ ProxyHost::ProxyHost(SimulationState& state, const std::string& machine, bool ha
 
 void ProxyHost::start_program() {
   const ProxyScenario& scenario = *state_.scenario.proxies;
+  journals_ = std::make_unique<JournalSet>(get_process(), get_name(),
+                                           get_disk().create_shared_file_factory(get_process()),
+                                           scenario.journal);
   relay_ = std::make_unique<Relay>(
       get_process(), get_process(), [](ByteView token) { return decode<Credential>(token); },
       RelayOptions{.cluster_id = state_.config.cluster_id,
                    .port = kProxyPort,
                    .min_local_client_count = scenario.min_local_client_count,
                    .timeouts = scenario.timeouts,
-                   .process_timeout = state_.scenario.replica.primary_timeout});
+                   .process_timeout = state_.scenario.replica.primary_timeout,
+                   .delegates = journals_.get()});
   for (const TrafficClass traffic_class : {TrafficClass::kClient, TrafficClass::kServer}) {
     listeners_.push_back(*get_process().listen(
         get_local_address(get_machine(), traffic_class), [this, traffic_class](auto connection) {
@@ -42,6 +46,7 @@ void ProxyHost::start_program() {
 void ProxyHost::destroy_program() {
   listeners_.clear();
   relay_.reset();
+  journals_.reset();
 }
 
 std::unique_ptr<Network> create_routed_network(const SimulationState& state,

@@ -19,6 +19,7 @@ class ProxyHost final : public Host {
   void start_program() override;
   void destroy_program() override;
 
+  std::unique_ptr<JournalSet> journals_;
   std::unique_ptr<Relay> relay_;
   std::vector<std::unique_ptr<Listener>> listeners_;  // By TrafficClass.
 };

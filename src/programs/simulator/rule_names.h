@@ -43,6 +43,8 @@ inline const std::map<std::string, SafetyRule> kSafetyRulesByName = {
     {"stored_persisted_lsn", SafetyRule::kStoredPersistedLsn},
     {"persist_log_before_checkpoint", SafetyRule::kPersistLogBeforeCheckpoint},
     {"restored_aborts", SafetyRule::kRestoredAborts},
+    {"journal_revocation", SafetyRule::kJournalRevocation},
+    {"journal_recovery", SafetyRule::kJournalRecovery},
 };
 
 }  // namespace minitx::simulator

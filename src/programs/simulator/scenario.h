@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "host_journal/journal_set.h"
 #include "links/link.h"
 #include "manager/manager_options.h"
 #include "replica/replica_options.h"
@@ -63,6 +64,7 @@ struct ProxyScenario {
   size_t min_local_client_count = 0;
   LinkTimeouts timeouts;
   Duration search_interval{};
+  JournalOptions journal;
 };
 
 struct Scenario {

@@ -41,19 +41,23 @@ Follower::Follower(const ReplicaOptions& options, Scheduler& scheduler, Network&
                 message, [this](const auto& decoded) { return handle_message(decoded); });
           },
           [this] { disconnect(); }),
+      journal_(scheduler, network, copy, channel_,
+               [this] {
+                 is_voter_ = is_voter_ && copy_.is_intact();
+                 observer_.handle_follower_change();
+               }),
       primary_detector_(options, scheduler, network, [this] { handle_detector_change(); }),
       flush_timer_(scheduler),
       acknowledgment_timer_(scheduler) {}
 
 void Follower::accept_connection(std::unique_ptr<Connection> connection, Ballot ballot) {
-  disconnect();
   session_.ballot = ballot;
   connection->exempt_from_memory_limit();
   channel_.adopt(std::move(connection));
 }
 
 void Follower::disconnect() {
-  channel_.close();
+  journal_.end_session();
   primary_detector_.stop_monitoring();
   acknowledgment_timer_.cancel();
   ++session_id_;
@@ -197,7 +201,7 @@ bool Follower::handle_message(const Append& append) {
   }
 
   bool is_valid = true;
-  if (append.kind == AppendKind::kHeartbeat) {
+  if (append.kind == AppendKind::kHeartbeat || append.kind == AppendKind::kReadRound) {
     schedule_acknowledgment(Duration::zero());
   } else if (append.kind == AppendKind::kFragment) {
     if (session_.fragments.empty()) session_.fragments = spare_fragments_.take_object();
@@ -224,10 +228,7 @@ bool Follower::handle_message(const Append& append) {
 
 bool Follower::handle_batch(ByteView batch, const Append& append) {
   if (session_.phase != Phase::kStreaming) return false;
-  // A connection can outlast a revert of the primary.
-  const LogDigest digest = copy_.get_digests().find_position(copy_.get_log().get_last_lsn()).digest;
-  if (are_different_digests(digest, append.previous_digest)) return false;
-  if (const Status status = copy_.append_batch(batch); !status.ok()) {
+  if (const Status status = copy_.append_batch(batch, append.previous_digest); !status.ok()) {
     spdlog::warn("a batch from the primary is refused: {}", status.message());
     return false;
   }
@@ -321,6 +322,7 @@ void Follower::send_acknowledgment() {
   session_.acknowledged_synced_lsn = acknowledgment.synced_lsn;
   ++acknowledgment_count_;
   channel_.send(acknowledgment);
+  if (acknowledgment.is_voter && !journal_.report_progress()) disconnect();
 }
 
 }  // namespace minitx

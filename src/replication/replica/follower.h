@@ -6,6 +6,7 @@
 
 #include "env/spare_object.h"
 #include "protocol/message_channel.h"
+#include "replica/journal_client.h"
 #include "replica/local_copy.h"
 #include "replica/primary_detector.h"
 #include "replica/replication_messages.h"
@@ -30,15 +31,18 @@ class Follower {
   Follower(const ReplicaOptions& options, Scheduler& scheduler, Network& network, LocalCopy& copy,
            Observer& observer);
 
-  // Follows the primary of `ballot`, in place of any other. The caller has checked the ballot.
-  // Precondition: the copy is not busy.
+  // Follows the primary of `ballot`. The caller has checked the ballot.
+  // Precondition: is_fenced(), and the copy is not busy.
   void accept_connection(std::unique_ptr<Connection> connection, Ballot ballot);
-  // Acknowledges nothing more to the current primary.
+  // Acknowledges nothing more to the current primary. The proxy may do so until is_fenced().
   void disconnect();
   // Disconnects from a primary that is no longer a member.
   void check_membership();
   void handle_copy_change();
   void handle_storage_progress();
+  // See JournalClient.
+  void run_when_complete(Task task) { journal_.run_when_complete(std::move(task)); }
+  bool uses_journal() const { return journal_.is_granted(); }
 
   // A voter has forgotten nothing that a quorum relies on it for, and so counts toward quorums. A
   // restart or a lost copy ends that (S14).
@@ -46,8 +50,8 @@ class Follower {
   void set_voter(bool is_voter) { is_voter_ = is_voter; }
   uint64_t get_incarnation() const { return incarnation_; }
   bool has_primary() const { return primary_detector_.has_primary(); }
-  // Returns whether it follows no primary.
-  bool is_fenced() const { return !channel_.is_open(); }
+  // Returns whether it follows no primary, and its log has all that was acknowledged.
+  bool is_fenced() const { return !channel_.is_open() && !journal_.is_revoking(); }
   bool is_catching_up() const;
   bool is_hand_over_requested() const { return session_.is_hand_over_requested; }
   // Returns whether the latest primary was refused, because it lacks a persisted record of this
@@ -111,6 +115,7 @@ class Follower {
   uint64_t acknowledgment_count_ = 0;
 
   MessageChannel channel_;
+  JournalClient journal_;
   // Identifies the session in callbacks that may outlive it.
   uint64_t session_id_ = 0;
   Session session_;

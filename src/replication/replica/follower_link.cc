@@ -11,6 +11,7 @@ namespace minitx {
 namespace {
 
 constexpr int kMaxReconnectFactor = 8;
+constexpr Duration kRouteChangeInterval = 40ms;
 constexpr int kIdleHeartbeatsPerFollowerTimeout = 4;
 // A request takes at most this long per MiB, even if every copy of it fills new pages. The ordinary
 // timeout covers the first kUnannouncedMebibyteCount. See journal/scheduler.md.
@@ -34,11 +35,19 @@ FollowerLink::FollowerLink(Context& context, std::string address)
           [this] { reconnect(); }),
       retained_lsn_(context.copy.get_log().get_start_lsn()),
       timer_(context.scheduler) {
+  channel_.set_delegate_callback([this](ByteView message) {
+    if (const auto receipt = decode_message<JournalReceipt>(message)) handle_receipt(*receipt);
+  });
   connect();
 }
 
 void FollowerLink::connect() {
-  channel_.connect(context_.network, address_);
+  session_.is_relayed_locally = context_.network.should_relay_locally(address_);
+  if (session_.is_relayed_locally) {
+    channel_.connect_through_proxy(context_.network, address_);
+  } else {
+    channel_.connect(context_.network, address_);
+  }
   channel_.get_connection().exempt_from_memory_limit();
   Hello hello = context_.hello;
   hello.sender_id = compute_primary_id(static_cast<Ballot>(hello.sender_id), address_);
@@ -58,6 +67,13 @@ void FollowerLink::reconnect() {
       [this] { connect(); });
 }
 
+bool FollowerLink::should_change_route() const {
+  return progress_.is_voter && has_sent_whole_log() &&
+         session_.is_relayed_locally != context_.network.should_relay_locally(address_) &&
+         context_.scheduler.get_time() >= context_.next_route_change_time &&
+         context_.observer.has_majority_without(*this, 0);
+}
+
 bool FollowerLink::is_idle() const {
   return session_.silent_heartbeat_count == 0 && progress_.is_voter && progress_.is_disk_healthy &&
          context_.copy.is_disk_healthy() && progress_.read_round == context_.read_round &&
@@ -68,6 +84,13 @@ bool FollowerLink::is_idle() const {
 
 void FollowerLink::send_heartbeat() {
   if (!channel_.is_open()) return;
+  if (should_change_route()) {
+    context_.next_route_change_time = context_.scheduler.get_time() + kRouteChangeInterval;
+    channel_.close();
+    session_ = {};
+    progress_ = {};
+    return connect();
+  }
   if (session_.is_primary_monitored && is_idle() &&
       ++session_.skipped_heartbeat_count * context_.options.heartbeat_interval <
           context_.options.follower_timeout / kIdleHeartbeatsPerFollowerTimeout) {
@@ -84,7 +107,7 @@ void FollowerLink::send_heartbeat() {
 
 void FollowerLink::send_read_round() {
   // The heartbeats carry the round to a follower that is behind or silent.
-  if (progress_.is_voter && is_responsive()) send_append(AppendKind::kHeartbeat, {});
+  if (progress_.is_voter && is_responsive()) send_append(AppendKind::kReadRound, {});
 }
 
 void FollowerLink::announce_request(size_t message_bytes) {
@@ -223,8 +246,24 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
     const Duration elapsed = now - acknowledgment.append_send_time;
     round_trip_time_.add_sample(elapsed - std::clamp(acknowledgment.hold_time, {}, elapsed));
   }
+  if (session_.receipt) apply_receipt();
   context_.observer.handle_follower_progress();
   return true;
+}
+
+// A receipt is no answer of the follower: it neither opens the window nor keeps the connection.
+void FollowerLink::handle_receipt(const JournalReceipt& receipt) {
+  if (receipt.synced_lsn > session_.sent_lsn) return reconnect();
+  session_.receipt = receipt;
+  if (!progress_.is_voter) return;
+  apply_receipt();
+  context_.observer.handle_follower_progress();
+}
+
+void FollowerLink::apply_receipt() {
+  progress_.synced_lsn = std::max(progress_.synced_lsn, session_.receipt->synced_lsn);
+  progress_.received_lsn = std::max(progress_.received_lsn, progress_.synced_lsn);
+  progress_.read_round = std::max(progress_.read_round, session_.receipt->read_round);
 }
 
 void FollowerLink::handle_sealed_batch(ByteView batch) {
@@ -329,17 +368,21 @@ void FollowerLink::send_batch(ByteView batch) {
 }
 
 void FollowerLink::send_append(AppendKind kind, ByteView data, LogDigest previous_digest) {
+  // The follower times the Append with a new count, so that must be one that no proxy holds.
+  if (!session_.receipt || kind == AppendKind::kHeartbeat) {
+    session_.sent_received_count = session_.received_count;
+    session_.skipped_heartbeat_count = 0;
+  }
   Append append{.awaits_receipt = context_.observer.is_receipt_awaited(),
                 .send_time = context_.scheduler.get_time(),
                 .extra_timeout = get_extra_timeout(),
-                .received_count = session_.received_count,
+                .received_count = session_.sent_received_count,
                 .read_round = context_.read_round,
                 .round_trip_time = round_trip_time_.get_value(),
                 .persisted_lsn = context_.copy.get_persisted_lsn(),
                 .retained_lsn = context_.observer.get_retained_lsn(),
                 .requests_hand_over = context_.requests_hand_over,
                 .previous_digest = previous_digest};
-  session_.skipped_heartbeat_count = 0;
   session_.sent_persisted_lsn = append.persisted_lsn;
   session_.sent_retained_lsn = append.retained_lsn;
   do {

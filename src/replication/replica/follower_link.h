@@ -8,6 +8,7 @@
 #include "base/byte_window.h"
 #include "protocol/message_channel.h"
 #include "replica/discard_check.h"
+#include "replica/journal_messages.h"
 #include "replica/local_copy.h"
 #include "replica/replication_messages.h"
 
@@ -51,6 +52,8 @@ class FollowerLink {
     uint64_t read_round = 0;
     uint64_t sent_append_count = 0;
     bool requests_hand_over = false;
+    // One link at a time changes its route, so that the followers do not all report the primary.
+    TimePoint next_route_change_time = TimePoint::min();
   };
 
   // Connects, and reconnects after each failure. `context` must outlive the link.
@@ -97,9 +100,12 @@ class FollowerLink {
     uint32_t silent_heartbeat_count = 0;
     uint64_t incarnation = 0;
     bool has_connected_as_voter = false;
-    bool is_forked = false;                // See BeginCopy.
-    uint32_t skipped_heartbeat_count = 0;  // Since the last Append.
+    bool is_forked = false;  // See BeginCopy.
+    bool is_relayed_locally = false;
+    std::optional<JournalReceipt> receipt;  // The latest.
+    uint32_t skipped_heartbeat_count = 0;   // Since the last Append that the follower answers.
     // Of the last Append.
+    uint64_t sent_received_count = 0;
     Lsn sent_persisted_lsn = 0;
     Lsn sent_retained_lsn = 0;
     Lsn rejoin_lsn = 0;
@@ -122,11 +128,14 @@ class FollowerLink {
 
   void connect();
   void reconnect();
+  bool should_change_route() const;
   // Returns whether a heartbeat would only show that the primary is alive.
   bool is_idle() const;
   bool handle_message(const Follow& follow);
   bool handle_message(const AppendReply& acknowledgment);
   bool handle_message(const Depose& depose);
+  void handle_receipt(const JournalReceipt& receipt);
+  void apply_receipt();
   // Returns whether the log from `position` on is still there, with the digest to compare.
   bool can_continue_log(const LogPosition& position) const;
   void begin_copy();

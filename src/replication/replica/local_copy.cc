@@ -295,7 +295,13 @@ bool LocalCopy::is_log_full() const {
          (storage_.is_checkpoint_running() || storage_.is_checkpoint_due());
 }
 
-Status LocalCopy::append_batch(ByteView batch) {
+Status LocalCopy::append_batch(ByteView batch, LogDigest previous_digest) {
+  // A connection can outlast a revert of the primary.
+  const LogPosition end = get_digests().find_position(get_log().get_last_lsn());
+  if (are_different_digests(end.digest, previous_digest)) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the batch continues other records: last_lsn={:#x}", end.lsn);
+  }
   MINITX_RETURN_IF_ERROR(get_log().append_batch(batch));
   fork_detector_.get_digests().add_batch(batch);
   applier_->add_batch(batch);
@@ -364,6 +370,13 @@ void LocalCopy::handle_read_failure(const Status& failure) {
       code != StatusCode::kCorruption) {
     handle_storage_failure(failure);
   }
+}
+
+void LocalCopy::handle_journal_failure(const Status& failure) {
+  if (failure.code() != StatusCode::kCorruption) return observer_.handle_fatal_error(failure);
+  damage_ = failure;
+  is_log_valid_ = false;
+  drop_damaged_copy();
 }
 
 void LocalCopy::handle_storage_failure(const Status& failure) {

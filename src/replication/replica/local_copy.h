@@ -105,14 +105,16 @@ class LocalCopy final : private StorageHandler {
   const FailureLog& get_failure_log() const { return applier_->get_failure_log(); }
   const std::vector<PrimaryTerm>& get_terms() const { return applier_->get_terms(); }
   // Appends and applies a batch from the primary. Fails without effect if it is malformed or does
-  // not continue the log.
-  Status append_batch(ByteView batch);
+  // not continue the log. `previous_digest` is 0 if it is unknown.
+  Status append_batch(ByteView batch, LogDigest previous_digest);
   void flush_log();
   void raise_persisted_lsn(Lsn lsn);
   void mark_intact(Task on_durable);
   // For the failure of a LogReader or CheckpointExport. Recycled records and a lack of descriptors
   // concern only that reader, and the storage repairs damage.
   void handle_read_failure(const Status& failure);
+  // The host journal cannot be read, so the log may lack acknowledged records.
+  void handle_journal_failure(const Status& failure);
 
  private:
   void handle_sealed_batch(ByteView batch) override;

@@ -6,14 +6,11 @@
 #include "storage/log_batch.h"
 
 namespace minitx {
-namespace {
 
 LogDigest extend_digest(LogDigest previous_digest, ByteView payload) {
   const uint64_t hash = XXH3_64bits_withSeed(payload.data(), payload.size(), previous_digest);
   return std::max(static_cast<LogDigest>(hash), LogDigest{1});
 }
-
-}  // namespace
 
 LogDigests::LogDigests(const std::vector<StoredRun>& runs) {
   for (const StoredRun& run : runs) {

@@ -8,6 +8,9 @@
 
 namespace minitx {
 
+// Returns the digest after the record with `payload`. It is never 0.
+LogDigest extend_digest(LogDigest previous_digest, ByteView payload);
+
 // A digest covers one ballot. The term id at its start depends on the digest before it, which
 // chains the ballots. Memory: 4 bytes per record.
 class LogDigests {

@@ -26,6 +26,15 @@ class PreconnectedNetwork final : public Network {
                                     : entry->second.connect(network_, address, handler);
   }
 
+  bool should_relay_locally(const std::string& address) const override {
+    return network_.should_relay_locally(address);
+  }
+
+  std::unique_ptr<Connection> connect_through_proxy(const std::string& address,
+                                                    ConnectionHandler& handler) override {
+    return network_.connect_through_proxy(address, handler);
+  }
+
   StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
                                              AcceptCallback callback) override {
     return network_.listen(address, std::move(callback));

@@ -125,12 +125,14 @@ void ReplicaCore::schedule_exit_timeout() {
 }
 
 void ReplicaCore::continue_exit() {
-  if (!is_exiting_ || !on_stopped_ || primary_) return;
+  if (!is_exiting_ || !on_stopped_ || primary_ || !follower_.is_fenced()) return;
   // A copy that is not loaded has nothing unsynced, unless it is being truncated.
   if (copy_.is_busy() && follower_.is_voter()) return;
   if (copy_.is_loaded()) {
     copy_.flush_log();
     if (copy_.get_log().get_synced_lsn() < copy_.get_log().get_last_lsn()) return;
+    // The directory of a stopped replica shares no file with another.
+    if (copy_.get_storage().get_journal_link().is_changing()) return;
     // Memory may hold the only intact copy of what is being repaired.
     if (copy_.get_storage().is_repairing() && !copy_.is_damaged()) {
       return copy_.get_storage().expedite_repair();
@@ -236,7 +238,8 @@ void ReplicaCore::accept_primary(std::unique_ptr<Connection> connection, const H
   if (primary_) return;
   // This ends an import whose connection is dead, so that a later attempt finds the copy idle.
   follower_.disconnect();
-  if (!copy_.is_busy()) follower_.accept_connection(std::move(connection), ballot_);
+  if (copy_.is_busy() || !follower_.is_fenced()) return;
+  follower_.accept_connection(std::move(connection), ballot_);
 }
 
 void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
@@ -319,6 +322,7 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
 void ReplicaCore::handle_follower_change() {
   publish_ballot_tag();
   manager_.schedule_report();
+  continue_exit();
   if (follower_.is_hand_over_requested() && find_node() != nullptr) {
     follower_prober_.start_probes(config_, create_hello(ConnectionPurpose::kAdministration),
                                   address_);

@@ -178,8 +178,13 @@ bool ReplicaCore::handle_message(const Poll& poll) {
     send_poll_reply(poll);
     return true;
   }
-  copy_.get_applier().run_when_applied([this, poll, count = registration_count_] {
+  const auto send_reply = [this, poll, count = registration_count_] {
     if (count == registration_count_) send_poll_reply(poll);
+  };
+  follower_.run_when_complete([this, send_reply] {
+    // A damaged journal may have changed the status by which the manager weighs the reply.
+    if (!copy_.is_intact()) send_report(manager_.get_channel());
+    copy_.is_loaded() ? copy_.get_applier().run_when_applied(send_reply) : send_reply();
   });
   return true;
 }
@@ -351,6 +356,7 @@ void ReplicaCore::add_statistics(ReplicaStatus& status) {
   add("promotion_count", promotion_count_);
   add("sent_append_count", primary_ ? primary_->get_sent_append_count() : 0);
   add("sent_acknowledgment_count", follower_.get_acknowledgment_count());
+  add("uses_host_journal", follower_.uses_journal());
   add("disk_sync_latency_us", copy_.get_sync_latency() / 1us);
   status.histograms.push_back({"sync_latency", copy_.get_sync_histogram()});
   if (copy_.is_loaded()) {

@@ -69,6 +69,7 @@ enum class AppendKind : uint8_t {
   kFragment,  // The next Append that is not a heartbeat continues `data`.
   kBatch,
   kCheckpointPiece,
+  kReadRound,  // A heartbeat that the follower's proxy may answer.
 };
 
 struct Append {

@@ -18,12 +18,19 @@ Status inspect_log(Disk& disk, const LogAnchor& anchor, RecordVisitor apply_reco
   if (!scan.torn_file_name.empty()) {
     report.notes.push_back(fmt::format("{} starts with a torn frame", scan.torn_file_name));
   }
-  return replay_log_index(disk, anchor.log_id, scan.index, anchor.checkpoint_lsn,
-                          [&](Lsn lsn, ByteView payload) {
-                            ++report.record_count;
-                            report.record_bytes += payload.size();
-                            return apply_record(lsn, payload);
-                          });
+  const auto visit_record = [&](Lsn lsn, ByteView payload) {
+    ++report.record_count;
+    report.record_bytes += payload.size();
+    return apply_record(lsn, payload);
+  };
+  MINITX_RETURN_IF_ERROR(
+      replay_log_index(disk, anchor.log_id, scan.index, anchor.checkpoint_lsn, visit_record));
+  MINITX_ASSIGN_OR_RETURN(const Bytes tail,
+                          read_journaled_tail(disk, anchor.log_id, report.last_lsn));
+  return visit_batches(tail, [&](ByteView batch) {
+    report.last_lsn = get_batch_header(batch).get_last_lsn();
+    return visit_records(batch, visit_record);
+  });
 }
 
 }  // namespace

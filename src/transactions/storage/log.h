@@ -40,6 +40,7 @@ class Log {
   // Seals, and syncs every appended record: now, or when the write in flight has finished.
   void flush();
 
+  uint64_t get_log_id() const { return log_id_; }
   Lsn get_last_lsn() const { return last_lsn_; }
   // The last record of the last batch.
   Lsn get_sealed_lsn() const { return sealed_lsn_; }

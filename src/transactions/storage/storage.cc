@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
 #include "storage/checkpoint_import.h"
 #include "storage/checkpoint_scrubber.h"
 #include "storage/checkpoint_writer.h"
@@ -31,7 +32,8 @@ Status remove_data_files(Disk& disk) {
 
 StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored,
                                                NewestSegment& newest_segment,
-                                               Lsn* persisted_lsn = nullptr) {
+                                               Lsn* persisted_lsn = nullptr,
+                                               JournalReference* journal = nullptr) {
   StatusOr<MirroredValue> value = read_mirrored_value(disk, kMetadataName);
   if (value.status().code() == StatusCode::kNotFound) {
     MINITX_ASSIGN_OR_RETURN(const auto names, disk.list_files());
@@ -48,15 +50,17 @@ StatusOr<ReplicaMetadata> read_stored_metadata(Disk& disk, MirroredValue& stored
   Decoder decoder(stored.payload);
   ReplicaMetadata metadata;
   Lsn lsn = 0;
+  JournalReference reference;
   // Format version 2 and earlier end after the ReplicaMetadata.
   const auto read_optional = [&](auto& value) {
     return decoder.get_remainder().empty() || decoder.read(value);
   };
   if (!decoder.read(metadata) || !read_optional(newest_segment) || !read_optional(lsn) ||
-      !decoder.get_remainder().empty()) {
+      !read_optional(reference) || !decoder.get_remainder().empty()) {
     return make_damage_error(disk, kMetadataName, 0, "malformed replica metadata");
   }
   if (persisted_lsn != nullptr) *persisted_lsn = lsn;
+  if (journal != nullptr) *journal = reference;
   return metadata;
 }
 
@@ -74,6 +78,16 @@ StatusOr<NewestSegment> read_newest_segment(Disk& disk, Lsn* persisted_lsn) {
   MINITX_RETURN_IF_ERROR(
       read_stored_metadata(disk, stored, newest_segment, persisted_lsn).status());
   return newest_segment;
+}
+
+StatusOr<Bytes> read_journaled_tail(Disk& disk, uint64_t log_id, Lsn last_lsn) {
+  MirroredValue stored;
+  NewestSegment newest_segment;
+  JournalReference journal;
+  MINITX_RETURN_IF_ERROR(
+      read_stored_metadata(disk, stored, newest_segment, nullptr, &journal).status());
+  if (!journal.extends_log(log_id)) return Bytes();
+  return read_journal_batches(disk, journal, last_lsn);
 }
 
 Storage::Storage(const StorageOptions& options, Disk& disk, Scheduler& scheduler,
@@ -123,10 +137,12 @@ void Storage::open(StorageCallback callback) {
   log_.reset();
   if (metadata_file_ == nullptr) {
     MirroredValue stored;
-    StatusOr<ReplicaMetadata> metadata =
-        read_stored_metadata(context_.disk, stored, newest_segment_, &stored_persisted_lsn_);
+    JournalReference journal;
+    StatusOr<ReplicaMetadata> metadata = read_stored_metadata(
+        context_.disk, stored, newest_segment_, &stored_persisted_lsn_, &journal);
     if (!metadata.ok()) return finish_exclusive_operation(metadata.status());
     metadata_ = *std::move(metadata);
+    journal_link_.restore(journal);
     metadata_file_ = std::make_unique<MirroredFile>(context_, kMetadataName, stored);
   }
   open_checkpoint([this] {
@@ -191,14 +207,47 @@ void Storage::open_log() {
   }
   queue_->push_task([this, scan = *std::move(scan)]() mutable {
     create_log(std::move(scan));
-    finish_exclusive_operation({});
+    recover_journal();
   });
+}
+
+void Storage::recover_journal() {
+  update_journal_link();
+  if (!journal_link_.extends_log(log_->get_log_id())) return finish_exclusive_operation({});
+  const auto result = std::make_shared<Status>();
+  queue_->push([this, result](DiskCallback callback) {
+    journal_link_.recover([result, callback = std::move(callback)](const Status& status) mutable {
+      *result = status;
+      callback(status.code() == StatusCode::kCorruption ? Status() : status);
+    });
+  });
+  queue_->push_task([this, result] {
+    Status status = result->ok() ? append_journal_batches() : *result;
+    if (!is_rule_enabled(SafetyRule::kJournalDamage)) status = {};
+    if (status.ok()) journal_link_.release(log_->get_last_lsn());
+    finish_exclusive_operation(std::move(status));
+  });
+}
+
+Status Storage::append_journal_batches() {
+  if (!is_rule_enabled(SafetyRule::kJournalRecovery)) return {};
+  MINITX_ASSIGN_OR_RETURN(const Bytes batches, journal_link_.take_batches(log_->get_last_lsn()));
+  MINITX_RETURN_IF_ERROR(
+      visit_batches(batches, [this](ByteView batch) { return log_->append_batch(batch); }));
+  log_->flush();
+  return {};
+}
+
+void Storage::update_journal_link() {
+  if (is_import_staged()) return;
+  journal_link_.handle_log_progress(log_->get_log_id(), log_->get_synced_lsn());
 }
 
 void Storage::create_log(LogScan scan) {
   log_ = std::make_unique<Log>(
       context_, store_->get_manifest().anchor, std::move(scan),
       [this] {
+        update_journal_link();
         if (writer_ != nullptr) writer_->commit_if_persisted(0);
         if (!callback_) context_.handler.handle_storage_progress();
       },
@@ -276,7 +325,11 @@ void Storage::truncate_log(Lsn last_lsn, StorageCallback callback) {
                      last_lsn, manifest.consistent_lsn));
     }
     log_->advance_anchor(manifest.anchor, log_->get_checkpoint_position());
-    log_->truncate_suffix(last_lsn, [this] { finish_exclusive_operation({}); });
+    log_->truncate_suffix(last_lsn, [this] {
+      // While the stored metadata refers to a journal, a restart could append the records again.
+      wait_for_metadata();
+      queue_->push_task([this] { finish_exclusive_operation({}); });
+    });
   });
 }
 
@@ -316,6 +369,7 @@ void Storage::commit_import(std::vector<std::string> old_segment_names, DiskCall
   store_->commit_staged_manifest(
       [this, names = std::move(old_segment_names), callback = std::move(callback)]() mutable {
         import_commit_lsn_.reset();
+        update_journal_link();
         // A file that remains is a free segment after the next start.
         for (const std::string& name : names) std::ignore = context_.disk.remove_file(name);
         callback({});

@@ -11,6 +11,7 @@
 #include "config/cluster_config.h"
 #include "env/disk.h"
 #include "storage/checkpoint_export.h"
+#include "storage/journal_link.h"
 #include "storage/log.h"
 #include "storage/log_reader.h"
 #include "storage/memory_image.h"
@@ -37,6 +38,9 @@ struct ReplicaMetadata {
 StatusOr<ReplicaMetadata> read_metadata(Disk& disk);
 // Sets `persisted_lsn`, if given, to the persisted LSN that the metadata has for the result's log.
 StatusOr<NewestSegment> read_newest_segment(Disk& disk, Lsn* persisted_lsn = nullptr);
+// Returns the concatenated batches that only the host journal holds, for the log with `log_id` that
+// ends at `last_lsn`. Changes no file.
+StatusOr<Bytes> read_journaled_tail(Disk& disk, uint64_t log_id, Lsn last_lsn);
 
 class CheckpointImport;
 class CheckpointScrubber;
@@ -55,8 +59,8 @@ class Storage {
   // Each abandons a running checkpoint, and invalidates the reference from get_log. The callback
   // may call any method. It does not run after StorageHandler::handle_storage_failure.
 
-  // Verifies the log, cuts a torn tail, and syncs what it found. Fails with kCorruption, naming
-  // file and offset, if synced data is damaged.
+  // Verifies the log, cuts a torn tail, syncs what it found, and appends the batches of the host
+  // journal. Fails with kCorruption, naming file and offset, if synced data is damaged.
   void open(StorageCallback callback);
   // Like open, with an empty log and image, whatever the directory held. `metadata` is durable
   // before any data is erased. Abandons any other exclusive operation.
@@ -89,7 +93,9 @@ class Storage {
   // value or a later one is durable. Errors go to StorageHandler::handle_storage_failure.
   void save_metadata(const ReplicaMetadata& metadata, Task on_durable);
 
+  const std::string& get_directory() const { return context_.disk.get_directory(); }
   Log& get_log() { return *log_; }
+  JournalLink& get_journal_link() { return journal_link_; }
   // The same object for the lifetime of the Storage.
   Image& get_image() { return image_; }
   // An image on disk keeps in memory only what has changed since the checkpoint. A loaded range can
@@ -136,19 +142,23 @@ class Storage {
   // Destroys every component but the log and the metadata file.
   void begin_exclusive_operation(StorageCallback callback);
   void finish_exclusive_operation(Status status);
-  // The next four report a failure through finish_exclusive_operation.
+  // The next five report a failure through finish_exclusive_operation.
   void open_checkpoint(Task on_open);
   void open_log();
+  void recover_journal();
   void open_imported_log(Lsn required_lsn);
   void erase_data(Task on_erased);
   void create_log(LogScan scan);
+  Status append_journal_batches();
+  void update_journal_link();
   void commit_import(std::vector<std::string> old_segment_names, DiskCallback callback);
   // Frees the space that an abandoned import or checkpoint has added to the extent file.
   void trim_extent_file();
   // Makes `queue_` wait until the metadata is durable.
   void wait_for_metadata();
   void store_metadata() {
-    metadata_file_->store(encode(metadata_, newest_segment_, stored_persisted_lsn_));
+    metadata_file_->store(
+        encode(metadata_, newest_segment_, stored_persisted_lsn_, journal_link_.get_reference()));
   }
   void store_newest_segment(const NewestSegment& segment, DiskCallback callback);
   void run_metadata_callback();
@@ -169,6 +179,8 @@ class Storage {
   // The callbacks of save_metadata whose values are durable.
   std::deque<Task> metadata_callbacks_;
   Timer metadata_timer_;
+  JournalLink journal_link_{
+      context_, [this](Task on_durable) { save_metadata(metadata_, std::move(on_durable)); }};
 
   // The state of the exclusive operation.
   StorageCallback callback_;

@@ -117,6 +117,11 @@ void add_directory_operations(fuse_operations& operations) {
   operations.rmdir = [](const char* path) {
     return disk.change_metadata({}, false, [&] { return rmdir(get_relative_path(path).c_str()); });
   };
+  operations.link = [](const char* source, const char* target) {
+    return disk.change_metadata({get_relative_path(target)}, true, [&] {
+      return link(get_relative_path(source).c_str(), get_relative_path(target).c_str());
+    });
+  };
   operations.unlink = [](const char* path) {
     return disk.change_metadata({get_relative_path(path)}, false,
                                 [&] { return unlink(get_relative_path(path).c_str()); });

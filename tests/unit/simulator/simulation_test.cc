@@ -119,6 +119,8 @@ const std::map<std::string, std::string> kProfilesByRule = {
     {"intact_majority", "disk_loss"},
     {"complete_survivor", "disk_loss"},
     {"term_ids", "diverged_history"},
+    {"journal_revocation", "proxies"},
+    {"journal_recovery", "proxies"},
 };
 
 // A stuck cluster or a broken invariant does not show that the checkers see a wrong answer.

@@ -1,0 +1,1 @@
+minitx_add_module(host_journal DEPENDS minitx_links minitx_replica TEST_DEPENDS minitx_simulated_env)
