@@ -3,7 +3,7 @@
 # Edge coverage of the fuzzed modules. Unlike -fsanitize=fuzzer-no-link it traces no comparisons, so
 # the unit tests can share the build tree without running slower.
 set(coverage_option -fsanitize-coverage=inline-8bit-counters,pc-table)
-foreach(module backup control coordinator links manager node protocol replica runtime storage transport)
+foreach(module backup control coordinator host_journal links manager node protocol replica runtime storage transport)
   target_compile_options(minitx_${module} PRIVATE ${coverage_option})
 endforeach()
 
@@ -12,8 +12,8 @@ add_library(fuzz_support STATIC
   ../unit/node/scripted_cluster.cc ../unit/replica/test_cluster.cc)
 target_include_directories(fuzz_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_support PUBLIC
-  minitx_backup minitx_coordinator minitx_links minitx_manager minitx_replica minitx_runtime
-  minitx_simulated_env
+  minitx_backup minitx_coordinator minitx_host_journal minitx_links minitx_manager minitx_replica
+  minitx_runtime minitx_simulated_env
   GTest::gtest)
 target_sources(fuzz_support INTERFACE $<TARGET_OBJECTS:constant_checksum>)
 target_link_options(fuzz_support INTERFACE
