@@ -16,7 +16,7 @@ from pathlib import Path
 from promises.clients import start_command
 from promises.cluster import Cluster
 from promises.environment import MINITX
-from promises.network import create_loopback_hosts
+from promises.network import Host, create_loopback_hosts
 
 BACKUP_INTERVAL_SECONDS = 0.3
 BACKUP_TIMEOUT = "2s"
@@ -87,10 +87,10 @@ class BackupSeries:
             shutil.rmtree(self.backups.pop().directory)
 
 
-def save_restored_state(backup_directory: Path) -> Path:
-    """Restores the backup into a loopback cluster, and returns a file with its state."""
+@contextmanager
+def restore_cluster(backup_directory: Path) -> Iterator[Path]:
+    """Runs a loopback cluster from the backup, and yields its cluster file."""
     directory = backup_directory.with_name(f"restored-{backup_directory.name}")
-    state_file = directory / "state.json"
 
     def run_command(*arguments: object) -> None:
         command = [MINITX, *map(str, arguments), "--dir", str(directory)]
@@ -107,9 +107,16 @@ def save_restored_state(backup_directory: Path) -> Path:
     cluster_file.write_text(cluster_file.read_text().replace('"127.0.0.1:', f'"{host.address}:'))
     try:
         run_command("up")
-        arguments = ("snapshot", "--cluster", cluster_file, "--output", state_file)
-        if exit_code := start_command(host, *arguments).wait():
-            raise TimeoutError(f"reading a restored cluster failed: exit_code={exit_code}")
+        yield cluster_file
     finally:
         run_command("down", "--kill")
+
+
+def save_restored_state(backup_directory: Path) -> Path:
+    """Returns a file with the state of a cluster that is restored from the backup."""
+    with restore_cluster(backup_directory) as cluster_file:
+        state_file = cluster_file.with_name("state.json")
+        arguments = ("snapshot", "--cluster", cluster_file, "--output", state_file)
+        if exit_code := start_command(Host("127.0.0.1"), *arguments).wait():
+            raise TimeoutError(f"reading a restored cluster failed: exit_code={exit_code}")
     return state_file
