@@ -30,6 +30,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [proxy-confirmed-reads](proxy-confirmed-reads.md) | The proxies confirm the ballot instead, without waking a follower. |
 | | [graceful-stop](graceful-stop.md) | A replica keeps its role until the manager lets it exit. |
 | | [follower-acknowledgments](follower-acknowledgments.md) | One answer per batch where possible. |
+| | [host-journal](host-journal.md) | One sync for all followers of a host. |
 | | [catch-up-and-quorums](catch-up-and-quorums.md) | Which replicas count toward a quorum. |
 | | [old-disks](old-disks.md) | Which processes can expose a node on old disks, and when to ask them. |
 | | [restart-rule](restart-rule.md) | Watermarks, the restart rule and `resume`, in place of forced recovery. |
@@ -102,6 +103,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [many-machines](many-machines.md) | What runs on 200 machines exposed. |
 | | [dense-cluster](dense-cluster.md) | The main job on many machines. |
 | | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.4.0 cost together. |
+| | [code-structure](code-structure.md) | Lines, timers, duration constants and flags of the protocol code. |
 | Bugs | [bugs](bugs/README.md) | One file for each bug since 0.3.0. |
 | | [leads](leads.md) | Suspected bugs, and whether they were reproduced. |
-| | [unreleased-work](unreleased-work.md) | What was taken from a commit that did not land. |
+| | [unreleased-work](unreleased-work.md) | What was taken from a commit that did not land, and what remains unfinished. |

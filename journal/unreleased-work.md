@@ -13,16 +13,16 @@ Its changelog and its records of failures were read for bugs that 0.3.0 has too,
 | KB2, KB4, KB6, KB8, KB9, KB11, KB20, UNR2 (an interrupted Python call leaks) and UNR3 (cold clients collapse in one directory) | Each [bug's file](bugs/README.md) says whether it is fixed, and whether that fix is ported or new. |
 | The deployment guide omits the commands that copy the files, and the proxy's access on a client host | The corrections. |
 
-Left out: `wait_for_change`, the online `fs check`, automatic rebuilds, detours between proxies, the slow-host detector, external block pools, extended attributes,
+Left out of 0.4.0: `wait_for_change`, the online `fs check`, automatic rebuilds, detours between proxies, the slow-host detector, external block pools, extended attributes,
 read-only credentials and their rotation, the host journal, sliced writes, path lookups, the new module structure, and all measurements of these.
+
+0.5.0 has since gained the online `fs check`, external block pools, extended attributes, the host journal and the module structure.
 
 ## Unfinished work for 0.5.0
 
-These commits are in the history, but not in the tree. None has had an independent test or a full run of `scripts/test`.
+These commits are in the history, but not in the tree. Neither has had an independent test or a full run of `scripts/test`.
 
-| Last commit | Subject |
+| Commit | Subject |
 |---|---|
-| 30a6674b | The host journal builds, and is untested. |
-| ccdb5ee6 | Failure detection with monitor streams and the kernel's process states. |
-| 014ca64d | Reads that the proxies confirm in one round trip. |
-| 61edf260 | Learners, and `replace` through them. The last commit, a planner and a rebuilder, does not compile. With the reads above, `get_voter_tag` must not count a learner's paired replica. |
+| 007f8f58 | Learners, and `replace` through them. It predates the [reads that the proxies confirm](proxy-confirmed-reads.md), with which `Primary::get_voter_tag` must not count a learner's paired replica, and the [host journal](host-journal.md). |
+| 61edf260 | A planner of moves and a rebuilder, on top of that commit. It does not compile. |
