@@ -83,3 +83,10 @@ with 2 million keys lasted six checkpoints, and may lie between two waves of ful
 
 Pacing the prewriting of segments was kept without a measurement of its own. Its unpaced writes had the size of the fourth row of the
 trace, and they run whenever the log grows, as it does while a follower is down.
+
+## Backups and catch-ups
+
+`measure_large_node.py interference` measures the p99 during both; [performance-storage.md](../docs/performance-storage.md#background-tasks) has the figures. A backup misses its target by far.
+It was not profiled. Unlike a catch-up it has no rate limit by default, and in that run it wrote its output to the disk of the three logs, at about 400 MiB/s.
+
+With nodes of 1 GiB the `checkpoints` scenario is invalid, because its reference node wrote checkpoints too.

@@ -1,7 +1,8 @@
-# Figures of releases 0.1.0 to 0.2.1
+# Figures of earlier releases
 
 The manual held these figures and run logs until 0.3.0, which changed the transport, the reads and the scheduler. They are kept as they
 stood, so "today" means 0.2.1, and some of the commands have changed since. [docs/performance.md](../docs/performance.md) has the current figures.
+The sections that name release 0.3.0 in their titles left the manual with 0.5.0.
 
 ## Performance
 
@@ -781,3 +782,152 @@ Failed seeds among the first 1,000 at commit `c24f7f8`, with
 | `stored_membership` | | `manager_state` | 117 | `membership_lost` |
 | `persist_log_before_checkpoint` | | `checkpoints` | 5 | `notice_names_survivor` |
 | `restored_aborts` | | `backup` | 130 | `backup_has_uncommitted_update` |
+
+## Scenarios of release 0.3.0
+
+These figures are those of release 0.3.0. Unless a section says otherwise, the clients and all servers run on one otherwise idle 32-core AMD EPYC VM with one virtual disk, with
+default settings and durable acknowledgments. A cell is the median and the range of three runs, and every run verified its answers.
+[performance.md](../docs/performance.md) has the figures under steady load, and [benchmarks.md](../docs/benchmarks.md) explains the commands.
+
+### Failover
+
+```sh
+sudo PYTHONPATH=python:tests python3 benchmarks/replication/measure_failover.py pause cut_leader stop
+```
+
+Four nodes of three replicas in network namespaces with TLS and proxies, under `bench fs` from 8 clients at 5,000 updates/s. The gap is the longest
+time between two commits on the affected node. Its p99 covers the 2 s after the fault. "Normal" is the other nodes' p99 in the 3 s before.
+The targets are a gap of 300 ms and 2 times the normal p99. Each trial is listed; none undid an update or failed an operation.
+
+| Fault | Gap, ms | Affected p99, ms | Unaffected p99 / normal |
+|---|---|---|---|
+| The primary's process is paused | 188, 192 | 166, 176 | 1.0, 0.8 |
+| The host of the primary and of the leading manager is cut off | 97, 98, 105 | 75, 78, 83 | 0.9, 1.0, 1.0 |
+| The primary stops gracefully | 9, 13 | 3.2, 4.6 | 0.9, 1.0 |
+
+Without arguments the script also kills the primary, cuts it off in one direction, and stalls its disk. The gap is longer when
+thousands of clients without a proxy must repeat their TLS handshakes; `benchmarks/replication/measure_reconnection` measures that.
+
+### Dead coordinators
+
+```sh
+minitx bench hot --overwrite --scenario killed-coordinator --duration 2s      # or stopped-coordinator; 4 nodes
+```
+
+The p99 of a conflicting minitransaction in milliseconds, from the fault and including its own durable commit. A run has
+116 to 173 trials. Every surviving coordinator reported the true outcome.
+
+| Fault | Target | 1 replica | 3 replicas |
+|---|---|---|---|
+| SIGKILL | 5 | 2.6 (2.4-2.7) | 2.9 (2.8-3.0) |
+| SIGSTOP | 10 | 3.1 (2.6-3.2) | 4.4 (4.0-4.5) |
+| None, in the same six runs | | 1.3 (1.0-6.9) | 1.8 (1.6-2.0) |
+
+### Hot words, plain compare and write
+
+These figures are **in simulated time**, with the production code, one run each. A message takes 20 to 100 µs and a sync 250 µs, and processing is nearly free. They
+show the policy's efficiency, not a machine's speed. `minitx bench hot --overwrite --scenario compare` and `--scenario queue` run such loads on real processes.
+
+#### Words on several nodes
+
+```sh
+build/benchmarks/simulated_contention --hot-nodes 3 --read-first --sessions 64 --no-bystander [--reread] [--replicas 3] [--durable]
+```
+
+Each operation reads one word on each of 2, 3 or 8 nodes, and increments them all. The ranges cover these node counts and 8, 64 and 4,000 sessions. The target is 60% of
+one session's rate, and is met. A commit takes two attempts, no operation timed out, and none waited much longer than one pass through the queue.
+
+| Replicas | Acknowledgment | One session on 2, 3, 8 nodes, commits/s | Retry with the returned bytes | Retry after a new read |
+|---|---|---|---|---|
+| 1 | Early | 3,600, 3,360, 2,980 | 92-100% | 64-67% |
+| 1 | Durable | 1,890, 1,825, 1,695 | 87-136% | 95-100% |
+| 3 | Early | 2,030, 1,920, 1,750 | 95-100% | 66-67% |
+| 3 | Durable | 1,350, 1,315, 1,225 | 94-120% | 94-97% |
+
+A single session that remembers the values instead of reading them is twice as fast: 7,105 early commits/s on two nodes, of which 64 sessions reach **49%**.
+
+A durable loop makes at most one commit per sync. With syncs of 8 ms, 32 sessions make 118 two-node commits/s.
+
+#### Overload
+
+```sh
+build/benchmarks/simulated_contention --private-nodes 1 --rate 15000 --timeout-ms 1000 --warm-up-ms 1300 --recovery-rate 950 --recovery-ms 1500
+```
+
+The load is one hot word alone, one in two-node updates, or three on three nodes, in both replica modes and both acknowledgment modes. The timeout of 5 s was run only for the second load,
+and at 10 times the capacity only when durable. The recovery ends with the last operation that takes over 20 ms.
+The table predates 0.4.0; the command above now gives a recovery of 0.3 s.
+
+| Timeout | Offered / capacity | Goodput / capacity | Recovery, s | Other words' p99 / idle |
+|---|---|---|---|---|
+| Target | | 80% | 1 | 2 |
+| 0.1 s | 2, 4, 10 | 94-101% | 0.04 | 0.9-1.5 |
+| 1 s | 4 | 94-100% | 0.6 | 1.0-1.5 |
+| 5 s | 2, 10 | 84-100% | 0.7 | 1.0-1.4 |
+
+Two loads **miss** the goodput target. If every operation starts with a read of two hot nodes, it is 61% at twice the capacity and 44% at 10 times.
+If a loop gives each attempt a whole new timeout, it is 52% at twice the capacity. A burst that fits within the timeouts is served in order, so it delays later operations until it has drained.
+
+#### A shared word without a compare
+
+```sh
+build/benchmarks/simulated_contention --blind --private-nodes 2 [--replicas 3] [--durable]
+```
+
+Three-node commits per second from 64 sessions. That is one per round trip, with no dependency wait. A vote of three replicas includes a second round trip.
+
+| Replicas | Early | Durable |
+|---|---|---|
+| 1 | 8,180 | 8,270 |
+| 3 | 4,510 | 4,455 |
+
+### One bitmap
+
+```sh
+minitx bench hot --overwrite --scenario allocate --clients 1000 --duration 2s        # 4 nodes
+```
+
+Three-node commits that all allocate from one bitmap, in a closed loop. The target is 50,000 per second with one replica. No bit was given twice.
+
+| Replicas | Commits/s | p99, ms |
+|---|---|---|
+| 1 | 78,500 (77,200-89,500) | 25 (22-26) |
+| 3 | 74,900 (71,200-85,800) | 26 (24-28) |
+
+### Commands and the mount
+
+```sh
+python3 benchmarks/interfaces/time_commands.py --parts calls transfers mount --mebibytes 200
+```
+
+Wall-clock time on one node with one replica, with random data. A command's time includes the start of its process.
+
+| Command | Time |
+|---|---|
+| `minitx read`, 5 bytes; nearly all is process start | 10.7 (9.2-10.9) ms |
+| `minitx write`, 5 bytes | 10.9 (8.8-11.2) ms |
+| `dd` write of 200 MiB, direct and synced | 0.17 (0.11-0.18) s |
+| `dd` read of 200 MiB, direct | 0.092 (0.090-0.110) s |
+| `minitx load` of 200 MiB | 0.34 (0.31-0.38) s |
+| `minitx backup` of 200 MiB, with its verification | 0.58 (0.58-0.68) s |
+
+A load writes each byte to the log and to the checkpoint, so it **misses** its target, the rate of `dd`. A backup writes each byte once and reads it twice.
+
+The mount has its default options, and one process uses it. The kernel caches no metadata, so a `stat` validates the directory, the name and the
+file at the node.
+
+Since 0.4.0, each update, open and close waits for a sync. The last two columns are from alternating runs on a VM that other work kept at a load average of 120 to 150.
+
+| Operation | 0.3.0 | 0.3.0, busy VM | 0.4.0, busy VM |
+|---|---|---|---|
+| `stat` | 490 (460-540) µs | 410 (190-440) µs | 230 (170-260) µs |
+| Create, write 4 KiB, close | 1,490 (1,470-1,600) µs | 1,250 (950-1,550) µs | 8,530 (6,290-10,120) µs |
+| Open, read 4 KiB, close | 1,490 (1,480-1,540) µs | 1,280 (1,070-2,110) µs | 5,610 (3,590-9,620) µs |
+| `unlink` | 760 (730-800) µs | 790 (420-840) µs | 2,930 (2,320-4,140) µs |
+| Write 200 MiB in calls of 1 MiB, and `fsync` | 0.68 (0.60-0.70) s | 1.35 (1.34-1.45) s | 2.06 (1.81-2.07) s |
+| Read 200 MiB | 0.24 (0.24-0.25) s | 0.49 (0.47-0.76) s | 0.43 (0.42-0.55) s |
+
+## Restart of release 0.3.0
+
+A node with one replica is filled with 1 GiB of random bytes by `minitx load`, and killed at once. `minitx up` and a `minitx write` of its last bytes then take
+0.34 (0.30-0.38) s together. That is three runs on an idle 32-core AMD EPYC VM with one disk, and the target is 1 s.

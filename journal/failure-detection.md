@@ -71,9 +71,21 @@ This replaces `monitor_peer` and its frames. [proxy.md](../docs/proxy.md#failure
 | Host paused | 99 (91 to 102) | 69 (41 to 71) | A host timeout of 75 ms in place of 100 |
 | Host cut off | 100 (90 to 102) | 76 (63 to 79) | The same |
 
+With 20 faults each, the medians held: see [performance-scenarios.md](../docs/performance-scenarios.md#failover). The slowest trials were at load averages above 100, where the p99 without a fault reached 0.9 s.
+
+| Miss | Cause |
+|---|---|
+| A cut, a paused host, a killed host or proxy: single trials above the target | Not established for each trial. The servers shared their cores and their disk with builds, and the same runs had stalls of that length without a fault. |
+| The seconds after a host returns | The returning replica loads its image from the disk that all replicas sync on. With 256 MiB on an idle machine the p99 was 2.0 to 2.3 times normal, in the second of the restart. |
+| A killed coordinator's locks: 3.2 to 3.8 ms | The conflicting update alone takes 2.0 to 2.9 ms at the p99. The resolution adds about 1 ms; it was not profiled. |
+| `bench fs` at four times its capacity: 80 to 89% | Not profiled. The overloaded clients have 1,024 operations in flight and queue the rest, against 64 in the closed loop, and they share the cores with the servers. |
+| A killed proxy: a median of 27 ms, but 9 of 20 trials above 30 | Not separated from the machine's noise. Every connection of the host moves to a direct one with a TLS handshake. |
+| The start of 1,000 nodes | [START1](bugs/START1.md) |
+
 Still open:
 
-- The start of 1,000 nodes (`measure_cluster_start`) is not shown to work. One run of this design had 2 manager elections and 1,439 node elections, and no node served.
-  The managers used under 12 s of CPU time each, and another cluster on the same disk stopped too, so the disk had probably stalled.
 - The announcements of large requests remain, because a cluster without proxies has nothing else that tells a busy primary from a stopped one.
-- Needless failovers with the host timeout of 75 ms were not counted under full load.
+- Ten minutes of a closed loop on one busy machine had no failover. But on 16 VMs whose hypervisor withheld 20% of the CPU time, and up to 60% on one, runs of 12 s had 2 to 6.
+  A host that does not run for 75 ms is a failed host to this detector.
+- Pauses of up to 40 ms for 40% of the time did not reproduce the maximum of 10 times the p99 that such VMs show. Its cause is not established.
+- The number of timers has not fallen.

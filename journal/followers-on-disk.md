@@ -39,9 +39,35 @@ until most of the image is in. The p99 while a machine fails matters most, so th
 A majority in memory is the default. It saves a third, and the failover is unchanged, because the primary sends each batch
 to the second replica first, and ties in an election go to the earlier replica. The second replica won 30 of 30 elections
 after a kill and 12 of 12 after a pause, at 20,000 updates/s on loopback. If it lags when the primary fails, the third wins
-and costs the seconds of the last row. A hand-over from such a primary to the replica in memory was not built.
+and then [hands over](#a-successor-in-memory).
 
 For the same reason, the primary now moves back to a restarted first replica only once that has loaded its image.
+
+## A successor in memory
+
+If only the third replica has the primary's whole log, it must win the election.
+
+| Option | Verdict |
+|---|---|
+| Let the second replica fetch the missing records during the election | Not built. It is a second catch-up protocol. |
+| Hand over before the failure entry | Not built. It saves one sync of the managers, but makes terms that never serve a normal case, and those have hidden losses before. |
+| Serve, and then hand over like a primary with a bad disk | Chosen. It needs one flag in the report, no message and no timer. The same flag ranks the replicas of an election. |
+
+It is tried once per failover, so a successor that keeps losing cannot cause a loop. It does not wait for three current managers, as a failback does, because the failed host often had one.
+
+The first version waited for the follower's next periodic report, which took 0.96 s on real processes. The unit test had allowed 1 s. The manager now polls the replicas at the failure entry, and the
+second election starts 1 to 9 ms after the first has ended.
+
+Milliseconds that a killed primary of 4 GiB added, at 1,500 updates/s and load averages of 43 to 182:
+
+| Successor | Added |
+|---|---|
+| Serves from its disk (`in_memory_replica_count = 1`), as the third replica did before | 3,877 |
+| Hands over after the periodic report | 1,902 |
+| Hands over after a poll | 53, 481, 704, 750, 2,011; with 10 GiB, 159 |
+
+The rest is the one disk that all servers shared. The third replica starts to read its chunks at once, and each sync of the second election then took up to 300 ms. It also goes on loading for
+`eviction_delay`. Pausing its loads for the hand-over was not tried.
 
 ## Scrubbing
 

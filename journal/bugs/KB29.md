@@ -24,6 +24,18 @@ Three alternating runs on a 32-core VM with a load average of 2 to 7:
 | Before | 69%, 48%, 40% |
 | After | 68%, 64%, 61% |
 
-The rest of the loss was not profiled. An earlier prototype that was not kept reached 71 to 85%.
+An earlier prototype that was not kept reached 71 to 85%.
 
-**Test.** `HotWordOverloadTest.DurableUpdatesOfThreeNodesKeepTheirGoodput` covers the simulated part. Only the benchmark shows the rest.
+**The rest is CPU time.** Each waiting update costs the hot node several messages, and the commit of the one update whose turn it is waits behind them. The simulation had charged nothing for a message.
+With `--message-cpu-us` and syncs of 250 µs, it shows the loss:
+
+| CPU time per message, µs | Closed loop, commits/s | Goodput at six times that | Attempts per commit |
+|---|---|---|---|
+| 0 | 1,640 | 100% | 3.4 |
+| 10 | 1,270 | 89% | 4.0 |
+| 20 | 1,008 | 65% | 5.4 |
+| 30 | 826 | 23% | 14.6 |
+
+Real processes agree: 80, 80 and 88% on an idle machine, and 41, 43 and 70% at load averages of 30 to 180 (a fourth run there gave 166%, because its closed loop was disturbed). Only shedding in the clients would remove that cost. It is not built.
+
+**Tests.** `HotWordOverloadTest.DurableUpdatesOfThreeNodesKeepTheirGoodput`, and `GoodputSurvivesTheCpuTimeOfWaitingUpdates`, which expects the loss at 20 µs.
