@@ -70,6 +70,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [ADM3](ADM3.md) | damage at the end of a sole replica's log silently dropped a durable update |
 | [ADM9](ADM9.md) | without its directory, a sole replica cannot return the bytes of a pending update (*open*) |
 | [ADM10](ADM10.md) | a replica exited if a file was removed while it created it |
+| [COLD1](COLD1.md) | requests wait for whole chunks after a restart (*open*) |
 | [CORE3](CORE3.md) | a replica whose data directory was removed kept giving durable acknowledgments |
 | [D10](D10.md) | the log of a follower with slow checkpoints had no bound |
 | [DATA2](DATA2.md) | removed log files went unnoticed if the next frame started a new segment |
@@ -144,6 +145,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [ELECT1](ELECT1.md) | a deposed manager refused a valid `replace` |
 | [ETCD2](ETCD2.md) | on etcd, a cut-off standby took the leadership from a leader with more replicas |
 | [ETCD3](ETCD3.md) | on etcd, a replaced leader that keeps half of the nodes stays the leader (*open*) |
+| [GROW1](GROW1.md) | the failure log grows without bound (*open*) |
 | [KB31](KB31.md) | a replaced only manager led again after a restart |
 | [LATE3](LATE3.md) | a manager that moved in a stopped cluster still got a former address |
 | [LATE4, ADM8](LATE4-ADM8.md) | a restart with the file of an overlapping `add-managers` gave two leaders |
@@ -174,6 +176,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [SCOPE2](SCOPE2.md) | on etcd, `replace --manager` accepted a file from before `add-managers`, and failovers stopped |
 | [SIM3](SIM3.md) | `replace` was refused in the millisecond after a failback |
 | [SIM5](SIM5.md) | `replace` was refused while another replica reconnected to the manager |
+| [START1](START1.md) | many nodes per core do not start with TLS (*open*) |
 | [TAIL3](TAIL3.md) | `replace --manager` with an older file omitted a former address |
 | [TOOL6](TOOL6.md) | `enlarge` beside `add-managers` removed the new managers from the file |
 | [TOOL10](TOOL10.md) | an added node that was started without `format` never served |
