@@ -82,3 +82,7 @@ A new client's first create took 3.2 with its registration.
 
 Beside 200 full nodes and 10 empty ones, the first create of 50 new clients took 86.3 exchanges on average (163 ms), and now 2.9 (3.9 ms). One of them registers the client.
 Only the hints can explain that, because those nodes had three groups and the clients one operation. An earlier prototype that was not kept needed 4.2.
+
+Rates of different minutes mean little on a shared machine: a later fill of two nodes of 10 GiB made 135,000 creates/s up to 5% at a load average of 1, and 59,000 from 90 to 95% at 38.
+So an independent test filled an empty cluster and one at 90% at the same time, in three steps of 1.7%. The full one had 110%, 100% and 108% of the empty one's rate.
+At 99%, a create in a random directory then took 1.93 exchanges in each of three runs, with two clients and 3,000 creates/s. The cause of the difference from 2.29 was not isolated.

@@ -88,3 +88,15 @@ with `O_PATH`. They reached 5.6 million files in the 25 minutes that they had.
 | 2 million | 82 | 144 |
 | 4 million | 82 | 129 |
 | 5.5 million | 72; the peak was 85 | 121 |
+
+A later run reached 10.6 million files of a tree of 20.8 million, with 16 processes, at load averages of 80 to 1,700.
+
+| Files looked up, millions | Resident memory, MiB | CPU time per file, µs | `open` and `close`: p50; p99; maximum, ms |
+|---|---|---|---|
+| 0 to 0.5 | 86 | 76 | 1.44; 6.6; 220 |
+| 2.5 to 3 | 86 | 69 | 1.42; 7.5; 242 |
+| 5 to 5.5 | 86 | 52 | 1.05; 6.5; 178 |
+| 7.5 to 8 | 86 | 74 | 0.99; 2.9; 136 |
+| 10 to 10.5 | 84; the peak was 89 | 81 | 1.33; 5.2; 158 |
+
+The CPU time was 52 to 76 µs up to 6.5 million files and 74 to 93 µs afterwards, which looked like growth. A new mount directly after the run took 75 and 86 µs for its first million, so the machine had changed.
