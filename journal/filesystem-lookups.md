@@ -72,7 +72,8 @@ A backlog no longer adds exchanges. The rates at 100,000 are 76% and 87% of the 
 
 A model that wrote none of this code gave each of 16 concurrent writers its own names in five shared directories, and recorded their states in shared memory. Readers in
 all four processes checked each lookup, listing, attribute and read against the states that a name had during the call. The writers renamed, linked and removed, the readers grew the
-directories, and caches had 2 KB to 32 MiB. Clients, primaries, nodes and the whole cluster were killed or paused. 30 rounds of 30 s had over 5 million checked answers and no wrong one, and leaked nothing.
+directories, and caches had 2 KB to 32 MiB. Clients, primaries, nodes and the whole cluster were killed or paused. 50 rounds of 30 s had 11.7 million checked answers and no wrong one, and leaked nothing.
+The last 20 had the reads that the proxies confirm, and the last 8 also the host journal.
 
 Of 31 mutants of the lookups and the pins, 15 passed all unit tests. Four of those gave wrong answers: `ENOENT` if a pointer block is on another node, `ENOENT` for `ESTALE` in a
 directory whose inode is reused, a stale binding after the update count wraps around, and another inode for a dangling entry. Each now fails a test.

@@ -35,7 +35,8 @@ The table has calls per second in three alternating runs of 2 s, on two nodes of
 | One mount creates files | 338, 496, 520 | 625, 393, 407 |
 | Eight mounts create files in one directory | 1,616, 3,828, 1,864 | 925, 888, 1,785 |
 
-The epoch or the deadline would restore the earlier rate.
+The epoch or the deadline would restore the earlier rate. "Before" is the rebuilt mount without this compare. Against 0.4.0, eight mounts
+[write to one file faster, and create in one directory more slowly](../docs/mount.md#performance).
 
 ## What remains
 

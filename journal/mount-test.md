@@ -76,6 +76,10 @@ Three more alternating rounds compared 900511b with fa927d2 on a 32-core VM that
 | `git status` | 1.23 (1.13-1.62) | 1.26 (1.08-1.45) | 1.02 |
 | `rm -r` | 3.57 (3.52-4.25) | 3.50 (3.38-4.68) | 0.98 |
 
+The [final comparison](../docs/mount.md#performance) first alternated whole runs of three minutes. That was abandoned, because the machine's load changed one workload's time by up to 3.9 times between
+two runs of 0.4.0. Both clusters then ran at once, and took turns at each workload. Before the host journal, all twelve ratios were 0.36 to 0.98. After it, two were above 1, with overlapping
+ranges; in ten more turns, 0.5.0 was the faster one each time in both.
+
 ## Memory
 
 `minitx bench populate --fill 0.82` put 10.2 million files on four nodes of 3 GiB. 24 processes listed the directories through one mount, and opened each file

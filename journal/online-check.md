@@ -58,7 +58,7 @@ A model that wrote none of the check ran it on real processes.
 
 | Test | Result |
 |---|---|
-| About 300 checks beside four clients with files, attributes and a pool, while clients and servers were killed or paused | Each check of a snapshot or a backup gave a false `invalid_pool`. Pools are looked up by name, and the snapshot's client refused the indirect reads of a lookup. After that fix, none reported a problem. |
+| 525 checks beside four clients with files, attributes and a pool, while clients and servers were killed or paused | Each check of a snapshot or a backup gave a false `invalid_pool`. Pools are looked up by name, and the snapshot's client refused the indirect reads of a lookup. After that fix, none reported a problem. |
 | 1,546 single bit flips in inodes, bitmaps, cells and blocks of metadata | No crash or hang, and `--online` agreed with `--offline` in the third that ran both. 605 were reported. The rest were mostly in freed cells and in fields without redundancy, such as times and owners. The size of a symbolic link is not checked either. |
 | 52 mutants of the check, each without one report or condition | 18 passed all unit tests. Each now fails a test. |
 | A full temporary directory; a stopped node | An error that names the cause, and no report of damage |
