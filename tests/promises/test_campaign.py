@@ -26,3 +26,17 @@ def test_promises_hold_under_faults(tmp_path, replica_count, group_index):
     assert report.totals["proxied_client_episodes"] > 0
     if report.skipped_faults:
         pytest.skip(f"the other faults passed; no privileges for {report.skipped_faults}")
+
+
+def test_promises_hold_with_shared_host_journals(tmp_path):
+    """The counts show that the run has used the journals and the proxies' confirmations."""
+    names = ("restart_from_journals", "fail_over_from_journals", "depose_primary_beside_reader")
+    options = RunOptions(
+        tmp_path / "cluster", 3, len(names), 0, names, max_overlap=1, share_host_disks=True
+    )
+    report = execute_run(options)
+    assert not report.violations, "\n".join(map(str, report.violations))
+    if set(names) & set(report.skipped_faults):
+        pytest.skip(f"no privileges for {report.skipped_faults}")
+    for name in ("shared_journal_episodes", "faults_with_journals", "proxy_confirmed_reads"):
+        assert report.totals[name] > 0, f"name={name} totals={report.totals}"

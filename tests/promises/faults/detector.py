@@ -4,24 +4,32 @@ import contextlib
 import signal
 import time
 
+from promises.cluster import Cluster
 from promises.environment import wait_until
 from promises.faults.context import Fault, FaultContext, Steps, get_names, kill_servers
 from promises.faults.partitions import get_links
 from promises.faults.persistent import require_service
 from promises.faults.waits import wait_for_successor
 from promises.resources import is_proxied
+from promises.server import Server
+
+# After a failure of its proxy, a process tests the route up to 32 s apart.
+ROUTE_TIMEOUT_SECONDS = 100.0
 
 
 def interrupt_host_repeatedly(context: FaultContext) -> Steps:
-    """A primary's host is silent for about the 75 ms after which the proxies report it."""
+    """A primary's host is silent for about the proxies' adaptive timeout of 75 to 600 ms."""
     cluster = context.cluster
     host = context.primaries[context.focus_node_id].host
     if cluster.options.replica_count > 1:
         context.record_failure()
+    old_ballot = cluster.get_node_status(context.focus_node_id).get("ballot", 0)
     for _ in range(8):
         with cluster.get_network().drop_packets(get_links(host, cluster.hosts)):
-            time.sleep(context.generator.uniform(0.02, 0.15))
+            time.sleep(context.generator.uniform(0.02, context.generator.choice([0.15, 0.7])))
         time.sleep(context.generator.uniform(0, 0.2))
+    ballot = cluster.get_node_status(context.focus_node_id).get("ballot", 0)
+    context.coverage["interruptions_with_election"] += ballot > old_ballot > 0
     yield f"host={host.address}"
 
 
@@ -49,6 +57,24 @@ def pause_primary_until_failover(context: FaultContext) -> Steps:
     proxy.start_process()
 
 
+def wait_for_confirmed_reads(cluster: Cluster, primary: Server) -> int:
+    """Waits until the proxies confirm reads of the node of `primary`, and returns how many."""
+
+    def get_read_count() -> int:
+        assert primary.node_id is not None
+        replicas = cluster.get_node_status(primary.node_id).get("replicas", [])
+        return sum(each["statistics"].get("proxy_confirmed_read_count", 0) for each in replicas)
+
+    counts = [get_read_count()]
+
+    def has_grown() -> bool:
+        counts.append(get_read_count())
+        return 0 < counts[-2] < counts[-1]
+
+    wait_until(has_grown, f"reads of {primary.name} that proxies confirm", ROUTE_TIMEOUT_SECONDS)
+    return counts[-1] - counts[-2]
+
+
 def depose_primary_beside_reader(context: FaultContext) -> Steps:
     """A proxied client reaches the old primary and its followers' hosts, but not the leader.
 
@@ -64,6 +90,7 @@ def depose_primary_beside_reader(context: FaultContext) -> Steps:
         assert primary.node_id is not None
         reader = stack.enter_context(context.pool.run_reader(reader_host, primary.node_id))
         wait_until(lambda: is_proxied(reader.process.pid), "a reader without a direct connection")
+        context.coverage["proxy_confirmed_reads"] += wait_for_confirmed_reads(cluster, primary)
         server_hosts = list(dict.fromkeys(server.host for server in cluster.get_servers()))
         context.record_failure()
         stack.enter_context(cluster.get_network().drop_packets(
