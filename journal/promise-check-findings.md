@@ -421,3 +421,27 @@ is packed, passed 6,000,000 to 6,007,999.
 | Simulator seed 5030220: `no_progress`, no manager confirms a membership change | The leader stored `AddNodes`, and was deposed before its reply. Its successor refused all 117 repetitions. It apparently waits for the confirmation of every node, and the added node starts only after the reply. Once started, that node served. | A repeated `AddNodes` no longer waits for confirmations. The seed passes. |
 | Seed 560001 on etcd: no commit within 20 s in `revert_node_disks` | The fault killed all managers about 13 ms into a failback's election, which then waited for a manager, as documented. The run ended without a check of its history. | If the primary's log shows a failback, the fault restarts the managers and kills them once more. A scratch run that kills them at a failback reached that branch. This change has had no second review. |
 | Simulator seed 11594, from an earlier campaign of 12,000: `no_progress`, clients are waiting | Any message cancels a `NodeLink`'s suspicion timer, even if other replies are outstanding. A request behind a frozen server proxy is then never probed. | Not fixed. The request waits for its timeout; no answer is wrong. |
+
+## Version 0.5.0
+
+Each replica had a disk of its own, so no host journal could have had two members. Half of the replicated clusters now share a disk per host.
+Each new fault then ran against a program with one safety rule switched off.
+
+| Fault | Switched off | Result |
+|---|---|---|
+| `restart_from_journals` | `kJournalRecovery` | The managers report lost durable updates in the first episode. |
+| `fail_over_from_journals` | `kJournalRevocation` | The same |
+| `destroy_journal` | `kJournalDamage` | The node serves. |
+| `fail_over_behind_paused_proxies` | `kJournalSeal` | **Not detected** in 18 episodes |
+| `depose_primary_beside_reader` | `kFreshBallotTags`, or `kReadConfirmation` before the proxies confirmed reads | `real_time_order` |
+| `interrupt_host_repeatedly` | `kBestLogElection` | Lost durable updates. Without `kReadConfirmation`, 12 episodes passed. |
+| `revert_disk_beside_excluded_replica` | `kBestLogElection` | `progress` |
+| `revert_disk_after_exclusion` | `kRestartQuorum` | `progress`: the node does not wait for the absent replica. |
+| `revert_disks_beside_client` | `kClientConsultation` | `progress`: `status` never names the old disks. |
+| `pause_primary_until_failover` | None, but `primary_timeout = "100s"` | `progress` |
+
+Three first versions missed their target:
+
+- `destroy_journal` passed without its rule, presumably because the workload's clients were witnesses. It now drains them. It reaches its state in about half of the episodes.
+- Interruptions of at most 150 ms caused no election in 12 episodes. With up to 700 ms, all 12 did.
+- After a pause of the proxies, the followers had a journal in only 2 of 10 episodes. The faults now restart such replicas first.
