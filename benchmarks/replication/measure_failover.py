@@ -126,9 +126,9 @@ def start_client(cluster: Cluster, host_index: int, command: list[str]) -> "subp
     )
 
 
-def move_leadership(cluster: Cluster, primary: Server) -> None:
-    """Restarts the leading manager until the one on the host of `primary` leads."""
-    while (leader := cluster.wait_for_leading_manager()).host != primary.host:
+def move_leadership(cluster: Cluster, primary: Server, shares_host: bool) -> None:
+    """Restarts the leader until `shares_host` tells whether it runs on the host of `primary`."""
+    while ((leader := cluster.wait_for_leading_manager()).host == primary.host) != shares_host:
         print(f"restarting {leader.name}", file=sys.stderr)
         leader.kill_process()
         leader.start_process()
@@ -161,10 +161,7 @@ def list_load_options(arguments: argparse.Namespace) -> list[str]:
 
 def run_trial(cluster: Cluster, fault: str, load_options: list[str]) -> list[float]:
     primary = cluster.get_replicas(0)[0]
-    if fault in LEADER_FAULTS:
-        move_leadership(cluster, primary)
-    else:
-        move_leadership(cluster, cluster.get_replicas(0)[2])
+    move_leadership(cluster, primary, shares_host=fault in LEADER_FAULTS)
     # The delay of a failback doubles with each one, unless the preferred replica restarts.
     for node_id, server in enumerate(cluster.wait_until_healthy()):
         if server is not (preferred := cluster.get_replicas(node_id)[0]):
