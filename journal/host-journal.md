@@ -1,8 +1,7 @@
 # One sync per host
 
 The proxy syncs and acknowledges the batches of all its followers in one file. The design is that of 291d3cb, whose
-`journal/host-journal.md` has the earlier figures. **The port is on the branch `wip/journal`, and is not part of the product.**
-Only its hooks are: `StreamDelegate`, `ClientLoad`, `SharedFileFactory` and `Disk::link_file`, which nothing uses yet.
+`journal/host-journal.md` has the earlier figures. [docs/host-journal.md](../docs/host-journal.md) describes the result.
 
 ## Changes against 291d3cb
 
@@ -15,9 +14,50 @@ Only its hooks are: `StreamDelegate`, `ClientLoad`, `SharedFileFactory` and `Dis
 | Blocking calls on the relay thread | Worker threads create and remove the files. | |
 | A lone client's early acknowledgments | Replicas on one host use the proxy only while many clients are active. | A receipt before the sync lets a paused proxy cause a rollback without a crash. |
 
-## State
+## What the first runs on real processes found
 
-The branch builds, and passes 500 simulator seeds of the profile `proxies` and 500 of drawn profiles. It has not run on real
-processes, and nothing is measured. Missing: unit, integration, power-loss, compatibility and sanitizer tests, a fuzzer, a failing
-test for each of the five `kJournal` rules, and the manual. An earlier prototype that was not kept lowered the CPU time per update
-from 613-636 to 317-345 µs, and a lone relayed client's early acknowledgments by 25-28%.
+| Finding | Change |
+|---|---|
+| A graceful stop left the link, because the replica exited before its metadata had dropped the reference. | The exit waits for the removal. |
+| The proxy kept writing the file that a dead follower links. A slow copy of that data directory was damaged in 2 of 4 trials. | The file ends if a grant is not retired within 500 ms; 6 of 6 copies were then sound. Ending it at each close of a stream would replace every host's file during a failover. |
+| A proxy that may not write beside the data directories would have warned every 10 s. | It warns once. |
+
+## Tests
+
+Each of the five `kJournal` rules has a scenario that fails without it. The simulator's profile `proxies` is less sensitive:
+
+| Disabled rule | Failed seeds |
+|---|---|
+| Recovery | 20 of 293 |
+| Revocation | 5 of 500 |
+| Seal | 0 of 500 |
+
+The seal needs a proxy that hears the deposed primary but not its own follower. The first scenario for that updated every 100 ms until the election, and missed the
+disabled rule with 8 of 12 seeds: the ring filled first, which also ends the receipts. It now sends its last update after the election.
+
+## Figures
+
+The load is `measure_scale.py --nodes 16 --replicas 3 --node-size 256MiB --clients 320 --rate 24000` on a 32-core VM.
+
+| Build | CPU time per update, µs | p99, ms |
+|---|---|---|
+| 0.4.0 | 613 to 636 | About 8 |
+| An earlier prototype of the journal, which was not kept | 317 to 345 | 5.5 |
+| The port, three runs on a host that withheld CPU time | 424, 391, 344 | 33, 13.6, 5.8 |
+
+**The port did not run alternately with its parent**, so these rows only indicate its own gain. Its costs to an idle client, to 16 MiB items, to restarts and in disk bytes
+are not measured either. The prototype cost a lone relayed client 25 to 28% of its early acknowledgments, which is why one host uses the journal only under load.
+
+The targets of 200 µs and 3 ms are missed. A profile of 3 s at 16,000 updates/s, at a load average near 90, shows what remains:
+
+| Role | CPU seconds | Of them |
+|---|---|---|
+| 16 primaries | 6.7 | 24% in context switches, 13% in the submission of their own log writes |
+| 32 followers | 1.3 | |
+| The proxy | 2.9 | 57% in `send`, mostly to wake other processes |
+
+## Not tried
+
+While the journals of a majority acknowledge, the primary's own write is not needed for a commit, and could run every few milliseconds. That would save
+most of those submissions and their completions. An update would then wait for the slower follower, or for that interval. 291d3cb wrote once per round trip,
+which removed 63% of the primaries' samples in submissions.
