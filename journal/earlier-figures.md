@@ -931,3 +931,128 @@ Since 0.4.0, each update, open and close waits for a sync. The last two columns 
 
 A node with one replica is filled with 1 GiB of random bytes by `minitx load`, and killed at once. `minitx up` and a `minitx write` of its last bytes then take
 0.34 (0.30-0.38) s together. That is three runs on an idle 32-core AMD EPYC VM with one disk, and the target is 1 s.
+
+## The main figures of 0.3.0, and the populated scenario of 0.4.0
+
+### A populated file system
+
+```sh
+benchmarks/scale/measure_scale.py --nodes 16 --replicas 3 --node-size 1GiB --clients 320 --rate 12000 --warm-up 2s --fill 0.9
+```
+
+One 32-core AMD EPYC VM runs 16 nodes of three replicas, 320 clients and the proxy. The [populated scenario](../docs/benchmarks.md#a-populated-file-system) has 15 million files, in 90% of the inodes.
+The default scenario has `--read-ratio 4` in place of `--fill`, so both have four reads per update. A cell is the median and the range of three runs of 10 s, with the library and the servers of release 0.4.0.
+
+| Scenario | Updates/s | p50, ms | p99, ms | Exchanges per update; per lookup | Server CPU time per update |
+|---|---|---|---|---|---|
+| Default | 12,000 | 5.1 (5.1-6.2) | 9.0 (8.6-14) | 1.00; 1.00 | 749 (729-912) µs |
+| Populated | 12,000 | 8.1 (7.3-9.6) | 32 (29-38) | 1.71; 2.48 | 929 (889-976) µs |
+| Populated | 24,000 | 11 (11-11) | 47 (41-52) | 1.63 | 503 (503-515) µs |
+| Populated, `--depth 8` in a closed loop | 39,000 (34,000-41,000) | 11 (11-12) | 59 (53-71) | 1.55 | 320 (309-348) µs |
+
+A cold path of six components takes 14 exchanges. All sections below use the default scenario.
+
+### Dense cluster
+
+200 nodes of three replicas run on 16 server VMs, and 4,000 client processes on 16 more. Each VM has 8 cores and a proxy, and all connections between
+hosts use TLS. The load is the reference load, but the data is not: it is 64,000 files, not 2 TB. The hypervisor withheld 2 to 8% of the CPU time.
+The method is [`measure_cluster.py`](../benchmarks/README.md#scale-on-many-machines) with `fs --directories-per-node 64`. No operation failed in any run.
+
+| Offered per second | Runs | Updates/s | p50, ms | p99, ms | p99.9, ms | Floor's p99; p99.9, ms |
+|---|---|---|---|---|---|---|
+| 300,000 updates | Three of 60 s | 300,000 | 32 (30-33) | 69 (64-75) | 97 (91-108) | 21-24; 29-34 |
+| 450,000 updates | One of 10 s | 450,000 | 38 | 193 | 324 | |
+| 200,000 updates, 800,000 reads | One of 15 s | 200,000 | 38 | 139 | 242 | |
+| 300,000 updates, 1,200,000 reads | One of 15 s | 292,000, **not sustained** | 186 | 3,100 | 4,000 | 27; 40 |
+| 300,000 updates; all processes of a server VM are killed | One of 12 s | 300,000 | 34 | 115 | 623 | |
+
+Reads had about the latency of updates. With four reads per update, the thread of the hottest node is the limit. No primary changed except in the last row,
+where the 13 primaries of the killed VM did. The floor's runs lasted 12 s.
+
+| Figure | Result | Target |
+|---|---|---|
+| p99 at 300,000 updates/s | About 3 times the floor's | 2 times, **missed** |
+| p99.9 at 300,000 updates/s | 3 to 4 times the floor's | 5 times |
+| CPU time of replicas and server proxies per update, at 300,000/s | 169 (168-171) µs; 266 (266-273) µs for the whole VMs | 100 µs, **missed** |
+| CPU time of clients and their proxies per operation, with reads | 86 µs at 1,000,000 operations/s; 60 µs in overload | 70 µs, **missed** at the sustained rate |
+| Highest rate with a p99 under 100 ms | Between 300,000 and 450,000 updates/s | 600,000, **missed** |
+| Slowest update when a server VM's processes are killed | 1.0 s; the p99 is normal again within 6 s | 0.1 s, **missed** |
+| CPU time of an idle server VM | 2.7 (1.7-3.9)% | 2%, **missed** |
+
+### One machine
+
+An otherwise idle 32-core AMD EPYC VM with one disk runs every server, every client and the proxy, on loopback. A cell is the median
+and the range of three runs of `bench fs`, each on a new cluster. No primary changed. [The journal](baseline.md#release-030) compares them with earlier releases.
+
+```sh
+benchmarks/scale/measure_scale.py --nodes 16 --replicas 3 --node-size 256MiB --clients 320 --rate 24000 --duration 5s --per-process
+```
+
+| 16 nodes of three replicas, 320 clients, 24,000 updates/s | Result |
+|---|---|
+| p50; p99 | 4.4 (4.4-5.1) ms; 8.2 (7.6-10.8) ms |
+| CPU time of the machine per update, from `/proc/stat` | 583 (579-586) µs. The target of 250 µs is **missed**. |
+| The same from the processes' CPU clocks | 621 (610-631) µs: replicas 384, clients 175, proxy 62 |
+| Context switches per update | 17 (15-17) |
+| Proportional set size of a client; of the proxy | 2.9 (2.9-3.0) MiB; 10 MiB |
+
+```sh
+benchmarks/scale/measure_scale.py --clients 4000 --rate 300000 --duration 10s
+```
+
+With 200 nodes of one replica and 4,000 client processes, the target is 300,000 updates/s without an error. It is **missed**: it allows 106 µs of CPU time per
+update, so the machine saturates and the queue grows.
+
+| Run | Updates/s | CPU time per update | p50 | p99 | Failed operations |
+|---|---|---|---|---|---|
+| 1 | 240,000 | 129 µs | 0.8 s | 7.2 s | 0 |
+| 2 | 245,000 | 127 µs | 0.6 s | 8.5 s | 0 |
+| 3 | 271,000 | 113 µs | 0.6 s | 4.7 s | 0 |
+
+The latency grows with the length of the run, and operations can time out in a run of 30 s.
+
+### One client
+
+`PYTHONPATH=python benchmarks/interfaces/time_idle_cluster.py` times blocking C++ calls on an idle cluster on the same VM. A cell is the median and the
+range of three runs' medians. A read of three replicas includes the [round trip that confirms it](../docs/replication.md#reads).
+
+| Replicas | Item | Early write | Durable write | Read |
+|---|---|---|---|---|
+| 1 | 128 B | 168 (162-176) µs | 323 (292-323) µs | 128 (125-129) µs |
+| 1 | 128 B on each of 3 nodes | 267 (261-273) µs | 509 (508-567) µs | 215 (196-232) µs |
+| 1 | 16 MiB | 15 (15-15) ms | 32 (32-33) ms | 11 (11-12) ms |
+| 3 | 128 B | 289 (283-294) µs | 500 (497-534) µs | 200 (191-202) µs |
+| 3 | 128 B on each of 3 nodes | 467 (456-470) µs | 860 (844-879) µs | 342 (335-344) µs |
+| 3 | 16 MiB | 34 (33-35) ms | 54 (53-59) ms | 15 (14-28) ms |
+
+The times include building the minitransaction and checking the result, and so the page faults of the benchmark's own [buffers](../docs/api.md#large-items).
+
+### Per server core, against Valkey
+
+```sh
+benchmarks/compare_kv.py valkey --duration 1 --rounds 3
+```
+
+One node on loopback on the same VM: 64 client processes, two compares and two writes of 128 bytes, durable. Valkey 9.1 runs a function with
+`appendfsync always`. The figures are updates per CPU-second of the servers and the proxy, as the median and the range of three alternating rounds.
+Rounds this short include the prewriting of a new log's segments.
+
+| In flight per client | Valkey | minitx | Ratio | Target |
+|---|---|---|---|---|
+| 1 | 35,000 (33,000-36,000) | 56,000 (50,000-60,000) | 1.7 (1.4-1.7) | 2, **missed** |
+| 16 | 99,000 (90,000-106,000) | 356,000 (309,000-360,000) | 3.6 (2.9-3.9) | 5, **missed** |
+
+### Rollback depth
+
+200 nodes with early acknowledgments, each sharing updates with 51 others per 10 ms. All replicas of one node lose power.
+The targets: under 1% of the last 200 ms of updates undone, none older than 200 ms, and 95% of the updates that neither
+touch nor depend on the node within the normal p99 while it is down. [benchmarks.md](../docs/benchmarks.md#rollback) defines the figures.
+
+They are **in simulated time**, with the production code, at 200,000 three-node updates/s: one seed of `build/benchmarks/simulated_rollback --replicas R --sync-us S` per row.
+
+| Replicas | Sync | Undone, of 40,000 | Nodes involved | Oldest undone | Independent updates within the p99 |
+|---|---|---|---|---|---|
+| 1 | 250 µs | 4 | 9 | 0.1 ms | 98.6% |
+| 3 | 250 µs | 1 | 3 | 0 ms | 98.1% |
+| 1 | 10 ms | 196 (0.5%) | 186 | 18 ms | 96.6% |
+| 3 | 10 ms | 129 (0.3%) | 153 | 10 ms | 92.3%, **missed** |
