@@ -39,14 +39,20 @@ disabled rule with 8 of 12 seeds: the ring filled first, which also ends the rec
 
 The load is `measure_scale.py --nodes 16 --replicas 3 --node-size 256MiB --clients 320 --rate 24000` on a 32-core VM.
 
-| Build | CPU time per update, µs | p99, ms |
-|---|---|---|
-| 0.4.0 | 613 to 636 | About 8 |
-| An earlier prototype of the journal, which was not kept | 317 to 345 | 5.5 |
-| The port, three runs on a host that withheld CPU time | 424, 391, 344 | 33, 13.6, 5.8 |
+Three alternating runs on an idle VM, with the own gain taken by the setting `use_host_journal`:
 
-**The port did not run alternately with its parent**, so these rows only indicate its own gain. Its costs to an idle client, to 16 MiB items, to restarts and in disk bytes
-are not measured either. The prototype cost a lone relayed client 25 to 28% of its early acknowledgments, which is why one host uses the journal only under load.
+| Build | CPU time per update, µs | Replicas; proxy; clients (medians) | Context switches | p99, ms |
+|---|---|---|---|---|
+| 0.4.0 | 620, 636, 644 | 413; 63; 190 | 17 | 7.3, 8.6, 8.3 |
+| 007c1c6d without the journal | 614, 573, 618 | 392; 82; 180 | 17 | 10.4, 8.8, 8.0 |
+| 007c1c6d | 331, 368, 330 | 120; 51; 162 | 8.3 | 5.9, 6.3, 6.1 |
+
+So the journal is the whole gain of this release at this load. The cheaper request path does not show, because wake-ups dominate.
+The journal's costs to restarts and in disk bytes are not measured. An earlier prototype cost a lone relayed client 25 to 28% of its early acknowledgments, which is why one host uses the journal only under load.
+
+**It loses on a saturated host** (DENSE1). With 200 nodes of three replicas and 4,000 clients of depth 4, the rate is 26,000 to 32,000 updates/s, against 45,000 to 66,000 without the journal
+and 61,000 to 74,000 for 0.4.0. Context switches per update rise from 7 to 13, and the clients' CPU time doubles. No profile was taken. The p99 at 96,000 updates/s on 16 nodes is
+also higher than that of 0.4.0 in all three pairs. The journal stays the default, because the dense cluster has 38 replicas per host, and its clients are on other hosts.
 
 The targets of 200 µs and 3 ms are missed. A profile of 3 s at 16,000 updates/s, at a load average near 90, shows what remains:
 
