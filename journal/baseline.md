@@ -55,3 +55,15 @@ Each run is listed in order. On one machine, 0.3.0 is no faster than 0.2.1: it s
 
 The two measures of CPU time disagree: `/proc/stat` is 4 to 8% above the process clocks for the earlier releases, and 4 to 8% below them for 0.3.0. It samples at timer
 ticks, which work that follows timers may avoid; that cause was not confirmed. By the clocks, 0.3.0 costs 10% more than 0.2.1.
+
+## Release 0.5.0
+
+16 nodes of three replicas, 320 clients and 24,000 updates/s on idle 32-core VMs. 007c1c6d ran alternately with 6667968 on one VM, and with 900511b on another.
+The CPU times are those that `bench fs` reports.
+
+| Build | p99, ms | Servers, µs per update | Clients, µs per update |
+|---|---|---|---|
+| 6667968 | 7.2, 7.9, 7.2 | 408, 398, 401 | 185, 192, 187 |
+| 007c1c6d | 6.0, 5.8, 5.8 | 173, 166, 170 | 163, 152, 159 |
+| 900511b (0.4.0) | 7.3, 8.6, 8.3 | 465, 468, 476 | 171, 195, 190 |
+| 007c1c6d | 5.9, 6.3, 6.1 | 171, 176, 165 | 161, 172, 158 |

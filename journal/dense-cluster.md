@@ -31,6 +31,7 @@ No operation failed, and every answer was right.
 | Four reads each | 253,000 | 136; 50 | 61; 14 | 46% | 6, and 3 in the set-up |
 
 - The servers took 144 µs per update, against 169 for 0.3.0 on other VMs. 0.4.0 completed 175,000 updates/s with reads, also with 20 to 39% withheld.
+- The servers wrote 1.8 and 1.6 KB to disk per update and replica, against a target of 1 KB.
 - The proxies confirmed 85% of the reads. The hottest thread ran for under half of the time, but its VM's time was withheld too, so that is no proof of headroom.
 - The slowest updates still take 8 to 9 s, against 0.26 s for the floor. Once, `status` reported all replicas of the most starved VM as down.
 - The detector takes a starved VM for a silent one: the last lines of the logs had 101 such reports. Whether 0.4.0 fails over less there was not measured.
