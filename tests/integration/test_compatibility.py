@@ -10,6 +10,8 @@ import pytest
 from diverged_data import ARCHIVE as DIVERGED_ARCHIVE
 from forced_data import ARCHIVE as FORCED_ARCHIVE
 from forced_data import KEPT_OFFSET, LOST_OFFSET
+from journaled_data import ARCHIVE as JOURNALED_ARCHIVE
+from journaled_data import EXPECTED_COUNTER
 from leased_data import IMAGE, IMAGE_OFFSET, SCRIPT
 from local_cluster import run_minitx, wait_until
 from mounts import mount_file_system, mount_twice, requires_fuse
@@ -103,6 +105,18 @@ def extract_cluster(archive, replica_count, cluster):
     return cluster
 
 
+def test_updates_in_host_journals_are_recovered(allocate_cluster):
+    cluster = extract_cluster(JOURNALED_ARCHIVE, 3, allocate_cluster())
+    expected = EXPECTED_COUNTER.to_bytes(8, "little")
+    for _ in range(2):
+        cluster.start()
+        cluster.wait_until_healthy()
+        assert cluster.run("read", 0, 0, 8, "--raw", text=False).stdout == expected
+        cluster.stop("--kill")
+    logs = [path.read_text() for path in cluster.directory.glob("node-*.log")]
+    assert sum("records are recovered from the host journal" in log for log in logs) >= 2
+
+
 def test_forced_cluster_resolves_its_open_votes_as_its_release(allocate_cluster, replica_count):
     cluster = extract_cluster(FORCED_ARCHIVE, replica_count, allocate_cluster())
     reads = [f"read {node_id} {COMMITTED_OFFSET} 8" for node_id in [0, 1]]
@@ -181,7 +195,7 @@ def test_file_system_gets_shared_locks_and_open_files(released_cluster, tmp_path
 
     released_cluster.start()
     archive_name = request.node.callspec.params["released_directory"].name
-    stored_version = {"0.3.0.tar.xz": 2, "0.4.0.tar.xz": 3}.get(archive_name, 1)
+    stored_version = {"0.3.0.tar.xz": 2, "0.4.0.tar.xz": 3, "0.5.0.tar.xz": 4}.get(archive_name, 1)
     assert read_superblock_byte(VERSION_OFFSET) == stored_version
     with mount_twice(released_cluster, tmp_path, "--client-timeout", "3s") as (left, right):
         with open(left / "sparse", "rb") as holder, open(right / "sparse", "rb") as waiter:

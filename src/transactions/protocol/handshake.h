@@ -21,7 +21,7 @@ namespace minitx {
 using MessageType = uint8_t;
 
 inline constexpr uint32_t kProtocolMagic = 0x58544e4d;  // "MNTX"
-inline constexpr uint16_t kProtocolVersion = 4;
+inline constexpr uint16_t kProtocolVersion = 5;
 
 // Only kClient, kSubscriber, kLeaderWatch, kRelayedClient and kWitness are open to
 // Credential::kClient.
