@@ -470,6 +470,8 @@ TEST_F(DamageTest, RenamedFilesReplaceNoEarlierOnes) {
   TestMachine& machine = get_replica(2);
   for (int round = 0; round < 2; ++round) {
     machine.kill();
+    // damage_files changes only synced blocks, so an unsynced write would be an intact copy.
+    machine.disk.lose_power(/*keep_probability=*/1);
     damage_files(machine, "metadata");
     start_machine(machine);
     wait_until_healthy();

@@ -122,6 +122,13 @@ TEST_F(GracefulStopTest, FormerPrimaryWaitsWhileItsSuccessorReconnects) {
 TEST_F(GracefulStopTest, PrimaryKeepsWaitingAfterAResetOfItsOwnConnections) {
   restart_with_slow_catch_up(get_replica(2));
   schedule_reset_of_primary(/*late_peer=*/get_manager());
+  // If the manager got the follower's report before the reset, it would start an election.
+  world_.schedule_task(299ms, [this] {
+    world_.get_network().block_link(get_replica(1).address, get_manager().address);
+  });
+  world_.schedule_task(302ms, [this] {
+    world_.get_network().unblock_link(get_replica(1).address, get_manager().address);
+  });
   world_.schedule_task(1s, [this] { EXPECT_TRUE(get_replica(0).get_status().is_serving); });
   EXPECT_GT(stop_gracefully(get_replica(0)), 1s);
   expect_service_without_loss();
