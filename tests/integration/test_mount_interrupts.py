@@ -2,7 +2,9 @@
 
 import contextlib
 import ctypes
+import errno
 import os
+import random
 import select
 import signal
 import stat
@@ -24,6 +26,7 @@ from mounts import (
     sync_path,
     wait_until_blocked_in_mount,
     wait_until_request_is_read,
+    with_mount_modes,
 )
 
 pytestmark = requires_fuse
@@ -152,6 +155,7 @@ def test_a_signal_that_a_debugger_suppresses_interrupts_no_append(single_node, t
         assert (root / "file").read_bytes() == b"record"
 
 
+@with_mount_modes("default", "pid-namespace")
 def test_an_interrupted_append_is_stored_at_most_once(single_node, file_paths):
     """Python repeats a call after EINTR, so an append in flight must not give that error."""
     script = """
@@ -172,7 +176,7 @@ def test_an_interrupted_append_is_stored_at_most_once(single_node, file_paths):
             print(file=process.stdin, flush=True)
             wait_until_blocked_in_mount(process)
             process.send_signal(signal.SIGUSR1)
-            # The mount ends an interrupted call after 5 s.
+            # Outside its PID namespace, the mount ends an interrupted call after 5 s.
             select.select([process.stdout], [], [], 7)
         result = process.stdout.readline().strip()
         assert process.wait(timeout=60) == 0
@@ -261,3 +265,93 @@ def test_an_abandoned_rename_undoes_no_later_update_by_path(start_cluster, tmp_p
         os.mknod(left / "other")  # This waits for the rename.
         status = (right / "new").stat()
         assert status.st_size == 5 or stat.S_IMODE(status.st_mode) == 0o705
+
+
+def test_a_handled_signal_ends_no_call_in_a_long_outage(single_node, tmp_path):
+    """os.access does not repeat its call after EINTR, like the `[ -f FILE ]` of bash."""
+    script = """
+        import os, signal, sys
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        input("started\\n")
+        print(os.access(sys.argv[1], os.F_OK))
+    """
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root), start_script(script, root / "file") as process:
+        (root / "file").touch()
+        assert process.stdout.readline() == "started\n"
+        with pause_process(single_node.get_primary(0)["pid"]):
+            print(file=process.stdin, flush=True)
+            wait_until_blocked_in_mount(process)
+            process.send_signal(signal.SIGUSR1)
+            assert not select.select([process.stdout], [], [], 7)[0]
+        assert process.stdout.readline() == "True\n"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM], ids=str)
+def test_a_fatal_signal_ends_a_call_at_once(single_node, tmp_path, signal_number):
+    script = """
+        import os, signal, sys
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        input("started\\n")
+        os.stat(sys.argv[1])
+    """
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root), start_script(script, root) as process:
+        assert process.stdout.readline() == "started\n"
+        with open(root / "other", "wb") as other, pause_process(single_node.get_primary(0)["pid"]):
+            print(file=process.stdin, flush=True)
+            wait_until_request_is_read(process, other.fileno())
+            process.send_signal(signal.SIGUSR1)
+            process.send_signal(signal_number)
+            assert process.wait(timeout=4) == -signal_number
+
+
+@with_mount_modes("pid-namespace")
+def test_an_interrupted_unlock_gives_no_eintr(single_node, file_paths):
+    script = """
+        import fcntl, os, signal, sys
+        descriptor = os.open(sys.argv[1], os.O_WRONLY)
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        input("locked\\n")
+        try:
+            fcntl.lockf(descriptor, fcntl.LOCK_UN)
+        except OSError as error:
+            print(error.errno)
+    """
+    with start_script(script, file_paths[0]) as process:
+        assert process.stdout.readline() == "locked\n"
+        with pause_process(single_node.get_primary(0)["pid"]):
+            print(file=process.stdin, flush=True)
+            wait_until_blocked_in_mount(process)
+            process.send_signal(signal.SIGUSR1)
+            assert select.select([process.stdout], [], [], 30)[0]
+            assert int(process.stdout.readline()) == errno.EIO
+
+
+@with_mount_modes("pid-namespace")
+def test_an_interrupted_large_append_stores_no_byte_twice(single_node, file_paths):
+    script = """
+        import os, random, signal, sys
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+        data = memoryview(random.Random(1).randbytes(32 << 20))
+        try:
+            while data:
+                data = data[os.write(descriptor, data):]
+        except OSError as error:
+            os._exit(error.errno)
+        os._exit(0)
+    """
+    left, right = file_paths
+    with start_script(script, left) as process:
+        while process.poll() is None and right.stat().st_size == 0:
+            pass
+        with pause_process(single_node.get_primary(0)["pid"]):
+            process.send_signal(signal.SIGUSR1)
+            # The mount ends an interrupted request after 5 s.
+            select.select([process.stdout], [], [], 7)
+        assert process.wait(timeout=60) in [0, errno.EIO]
+    stored, expected = right.read_bytes(), random.Random(1).randbytes(32 << 20)
+    assert expected.startswith(stored)
+    assert process.returncode != 0 or len(stored) == len(expected)

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import os
 import re
@@ -24,6 +25,7 @@ from mounts import (
     requires_fuse,
     start_script,
 )
+from system_calls import LIBC
 
 pytestmark = requires_fuse
 # Arguments: the path, and a statement that the script repeats until it fails.
@@ -265,3 +267,21 @@ def test_the_mount_inspects_no_other_process(single_node, tmp_path):
     trace = trace_file.read_text()
     assert "/dev/fuse" in trace
     assert not re.findall(rf"/proc/{os.getpid()}\b|ptrace\(|process_vm_|pidfd_getfd", trace)
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="open_by_handle_at needs CAP_DAC_READ_SEARCH")
+def test_a_file_handle_of_an_earlier_mount_opens_no_other_file(single_node, tmp_path):
+    root, current_directory = tmp_path / "mount", -100
+    handle, mount_id = ctypes.create_string_buffer(b"\x80", 136), ctypes.pointer(ctypes.c_int())
+
+    def try_open_handle():
+        with open_descriptor(root) as directory:
+            descriptor = LIBC.open_by_handle_at(directory, handle, os.O_RDONLY)
+            return ctypes.get_errno() if descriptor < 0 else os.close(descriptor) or 0
+
+    with mount_file_system(single_node, root), open(root / "first", "w"):
+        path = bytes(root / "first")
+        assert LIBC.name_to_handle_at(current_directory, path, handle, mount_id, 0) == 0
+        assert try_open_handle() == 0
+    with mount_file_system(single_node, root), open(root / "second", "w"):
+        assert try_open_handle() == errno.ESTALE

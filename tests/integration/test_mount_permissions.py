@@ -3,6 +3,7 @@
 import contextlib
 import os
 import stat
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -254,3 +255,49 @@ def test_a_write_by_another_user_clears_the_set_id_bits(mount_points):
     (left / "file").chmod(0o6777)
     run_program("setpriv", "--reuid=65534", "sh", "-c", "echo data >> file", directory=left)
     assert stat.S_IMODE((right / "file").stat().st_mode) == 0o777
+
+
+@pytest.mark.parametrize("has_writer", [False, True])
+def test_only_the_owner_clears_the_set_id_bits_with_an_empty_chown(mount_points, has_writer):
+    left, right = mount_points
+    (left / "file").chmod(0o6711)
+    with start_user(left) as run_as_user, open(left / "file", "ab" if has_writer else "rb"):
+        assert run_as_user("os.chown('file', -1, -1)") == ("OK" if has_writer else "EPERM")
+        assert stat.S_IMODE((right / "file").stat().st_mode) == 0o6711
+        os.chown(left / "file", USER_ID, USER_ID)
+        (left / "file").chmod(0o6711)
+        assert run_as_user("os.chown('file', -1, -1)") == "OK"
+        assert stat.S_IMODE((right / "file").stat().st_mode) == 0o711
+
+
+def make_capability_prefix(capability, is_granted):
+    """Returns a command prefix for another user with the capability, or for root without it."""
+    if not is_granted:
+        return ["setpriv", f"--bounding-set=-{capability}", f"--inh-caps=-{capability}"]
+    options = [f"--inh-caps=+{capability}", f"--ambient-caps=+{capability}"]
+    return ["setpriv", f"--reuid={USER_ID}", *options]
+
+
+@pytest.mark.parametrize("is_granted", [False, True])
+def test_cap_fsetid_decides_whether_a_change_keeps_the_set_id_bits(
+    single_node, tmp_path, is_granted
+):
+    with mount_twice(single_node, tmp_path, "--allow-other") as (left, right):
+        for command in ["echo data >> file", "truncate --size 1 file", "fallocate --length 9 file"]:
+            (right / "file").touch()
+            (right / "file").chmod(0o6777)
+            prefix = make_capability_prefix("fsetid", is_granted)
+            run_program(*prefix, "sh", "-c", command, directory=left)
+            assert (right / "file").stat().st_mode & 0o7777 == (0o6777 if is_granted else 0o777)
+
+
+@pytest.mark.parametrize("is_granted", [False, True])
+def test_cap_sys_admin_decides_whether_trusted_attributes_are_listed(
+    single_node, tmp_path, is_granted
+):
+    with mount_twice(single_node, tmp_path, "--allow-other") as (left, right):
+        os.setxattr(right, "trusted.name", b"value")
+        command = [sys.executable, "-c", "import os; print(*os.listxattr('.'))"]
+        output = run_program(*make_capability_prefix("sys_admin", is_granted), *command,
+                             directory=left)
+        assert output.split() == (["trusted.name"] if is_granted else [])

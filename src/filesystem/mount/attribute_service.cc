@@ -21,24 +21,41 @@ fs::Attributes make_freed_attributes(fs::Attributes attributes,
   return attributes;
 }
 
-fs::UpdateOptions make_update_options(const Caller& caller, const KernelInode& kernel,
+// With FUSE_HANDLE_KILLPRIV_V2, an empty request is what remains of a removal of set-id bits.
+bool is_empty(const fs::AttributeChanges& changes) {
+  return !changes.user_id && !changes.group_id && !changes.permissions && !changes.size &&
+         !changes.access_time && !changes.modification_time;
+}
+
+// The kernel has checked no permission for an empty request. It comes from a chown to -1 and -1,
+// which needs the owner, or it precedes a write or an allocation, which clears the bits itself.
+fs::UpdateOptions make_empty_update_options(const Request& request) {
+  const auto check_owner = [&request](const fs::Attributes& current) -> std::optional<fs::Error> {
+    if (!has_set_id_bits(current)) return std::nullopt;
+    const Caller caller = request.identify_caller();
+    if (is_owner_or_root(caller, current)) return std::nullopt;
+    return fs::make_errno(EACCES, "only the owner may clear set-id bits: user_id={} owner_id={}",
+                          caller.user_id, current.user_id);
+  };
+  return {.clears_set_id_bits = true, .check_permission = check_owner};
+}
+
+fs::UpdateOptions make_update_options(const Request& request, const KernelInode& kernel,
                                       const AttributeUpdate& update) {
   const fs::AttributeChanges& changes = update.changes;
+  if (is_empty(changes)) return make_empty_update_options(request);
   fs::UpdateOptions options;
-  if (changes.size) options = make_content_update_options(caller);
-  const bool changes_owner = changes.user_id || changes.group_id;
-  // With FUSE_HANDLE_KILLPRIV_V2, an empty request is what remains of a removal of set-id bits.
-  const bool is_empty = !changes_owner && !changes.permissions && !changes.size &&
-                        !changes.access_time && !changes.modification_time;
-  if (changes_owner || is_empty) options.clears_set_id_bits = true;
-  if (update.has_handle || is_empty) return options;
+  if (changes.size) options = make_content_update_options(request.get_caller());
+  if (changes.user_id || changes.group_id) options.clears_set_id_bits = true;
+  if (update.has_handle) return options;
   // The kernel has checked this call without a request for the attributes.
-  options.check_permission = [caller, checked = kernel.attributes,
+  options.check_permission = [&request, checked = kernel.attributes,
                               is_outdated = kernel.is_outdated(),
                               allows_writers = changes.size || update.sets_current_times](
                                  const fs::Attributes& current) -> std::optional<fs::Error> {
-    if ((!is_outdated && has_same_permissions(current, checked)) ||
-        is_owner_or_root(caller, current) ||
+    if (!is_outdated && has_same_permissions(current, checked)) return std::nullopt;
+    const Caller caller = request.identify_caller();
+    if (is_owner_or_root(caller, current) ||
         (allows_writers && is_access_certain(caller, current, W_OK))) {
       return std::nullopt;
     }
@@ -54,6 +71,8 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   if (use == AttributeUse::kSeek) node->kernel.record_locked_request();
+  // The kernel sends this request after FUSE_CREATE, within the same open.
+  if (node->creating_handle_id != 0) request.record_other_effect();
   if (node->is_directory()) open_retries_.record_path_walk(request.get_caller());
   // Every path through a directory needs its attributes, also if it avoids the abandoned name.
   if (!node->is_directory())
@@ -95,7 +114,7 @@ Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   node->kernel.record_locked_request();
-  const fs::UpdateOptions options = make_update_options(request.get_caller(), node->kernel, update);
+  const fs::UpdateOptions options = make_update_options(request, node->kernel, update);
   const bool may_be_cleanup = update.has_handle && update.changes.size &&
                               node->kernel.may_be_exact_size(*update.changes.size);
   co_await context_.requests.begin_update(request, inode);
@@ -109,6 +128,9 @@ Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
   const bool is_open_file = node->is_regular_file() && node->handle_count > 0;
   if (context_.is_removal_race(current.error()) && !is_open_file) {
     current = make_freed_attributes(node->inode->attributes, update.changes);
+  } else if (current.error().number == EACCES) {
+    if (node->writable_handle_count == 0) reply.message = StatusReply{EPERM};
+    current = co_await context_.file_system.get_attributes(inode).capture();
   } else if (current.error().number == EPERM || current.error().number == EAGAIN) {
     reply.message =
         current.error().number == EPERM ? StatusReply{ESTALE} : make_stale_size_reply(*node);

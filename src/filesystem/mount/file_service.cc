@@ -12,6 +12,12 @@ bool is_read_only(const Node& node) {
   return (node.inode->attributes.mode & (S_IWUSR | S_IWGRP | S_IWOTH)) == 0;
 }
 
+fs::Error make_unreported_write_error(fs::InodeId inode) {
+  return fs::make_errno(
+      EIO, "a write that gave a short count may have stored more bytes: inode_number={}",
+      inode.number);
+}
+
 }  // namespace
 
 OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::OpenAccess access) {
@@ -38,7 +44,14 @@ OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::O
   return {.handle_id = last_handle_id_, .is_direct = is_direct, .keeps_pages = true};
 }
 
+void FileService::record_handle_use(HandleId handle_id) {
+  Node& node = *handles_.at(handle_id).node;
+  if (node.creating_handle_id == handle_id) node.creating_handle_id = 0;
+}
+
 void FileService::remove_handle(HandleId handle_id) {
+  record_handle_use(handle_id);
+  unreported_writes_.remove_handle(handle_id);
   const Handle handle = std::move(handles_.extract(handle_id).mapped());
   Node& node = *handle.node;
   poller_.stop_polling(handle_id);
@@ -146,22 +159,48 @@ fs::Result<fs::WriteMode> FileService::select_write_mode(const Handle& handle, u
   return fs::make_errno(EOPNOTSUPP, "RWF_NOAPPEND is not supported: offset={}", offset);
 }
 
+Task<fs::WriteResult> FileService::store_bytes(Request& request, HandleId handle_id,
+                                               uint64_t offset, Bytes data, fs::WriteMode mode,
+                                               bool may_continue_call) {
+  const fs::InodeId inode = handles_.at(handle_id).node->get_inode_id();
+  co_await context_.requests.begin_update(request, inode);
+  if (const uint64_t repeated_id = unreported_writes_.find_repeated_write(inode, data);
+      repeated_id != 0) {
+    if (!may_continue_call && !request.has_reply()) unreported_writes_.remove_write(repeated_id);
+    co_return make_unreported_write_error(inode);
+  }
+  const auto record_id = std::make_shared<uint64_t>(0);
+  if (may_continue_call) {
+    request.set_failure_handler(
+        [=, this, prefix = data.substr(0, UnreportedWrites::kMinSplitBytes)] {
+          *record_id = unreported_writes_.add_write(inode, handle_id, prefix);
+        });
+  }
+  const fs::UpdateOptions options = make_content_update_options(request.get_caller());
+  const fs::Result<fs::WriteResult> result =
+      co_await context_.library.write(inode, offset, std::move(data), mode, options).capture();
+  if (!request.may_have_updated() || (result.ok() && result->is_refused)) {
+    unreported_writes_.remove_write(*record_id);
+  }
+  if (!result.ok()) co_return result.error();
+  co_return *result;
+}
+
 Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t offset, Bytes data,
                                int open_flags) {
   const NodePointer node = handles_.at(handle_id).node;
-  const fs::InodeId inode = node->get_inode_id();
   const size_t length = data.size();
   node->kernel.record_locked_request();
+  record_handle_use(handle_id);
   Handle& handle = handles_.at(handle_id);
+  const bool may_continue_call = std::exchange(handle.split_offset, std::nullopt) == offset;
   const fs::Result<fs::WriteMode> mode = select_write_mode(handle, offset, open_flags);
   if (!mode.ok()) co_return mode.error();
   const bool may_continue = *mode == fs::WriteMode::kAppend;
   handle.append_end_offset = may_continue ? std::optional(offset + length) : std::nullopt;
   node->kernel.write_end_offset = offset + length;
-  co_await context_.requests.begin_update(request, inode);
-  const fs::UpdateOptions options = make_content_update_options(request.get_caller());
   const fs::WriteResult result =
-      co_await context_.library.write(inode, offset, std::move(data), *mode, options);
+      co_await store_bytes(request, handle_id, offset, std::move(data), *mode, may_continue_call);
   if (!result.is_refused && result.offset + length == result.attributes.size) {
     node->kernel.last_extension = {result.offset, result.attributes.data_version};
   }
@@ -169,8 +208,13 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   if (!result.is_refused) {
     reply = {WriteReply{length}, offset + length, *mode == fs::WriteMode::kNoOverwrite};
   }
-  co_return co_await cache_.reply_under_lock(request, node,
-                                             request.make_observation(result.attributes), reply);
+  co_await cache_.reply_under_lock(request, node, request.make_observation(result.attributes),
+                                   reply);
+  // The handle outlives a request that was not abandoned.
+  if (!request.is_abandoned() && !result.is_refused && length >= UnreportedWrites::kMinSplitBytes) {
+    handles_.at(handle_id).split_offset = offset + length;
+  }
+  co_return kDone;
 }
 
 Task<> FileService::allocate_bytes(Request& request, FuseNodeId node_id, int mode, uint64_t offset,
@@ -181,7 +225,9 @@ Task<> FileService::allocate_bytes(Request& request, FuseNodeId node_id, int mod
   node->kernel.record_locked_request();
   node->kernel.write_end_offset = offset + length;
   co_await context_.requests.begin_update(request, inode);
-  const fs::UpdateOptions options = make_content_update_options(request.get_caller());
+  // FUSE_FALLOCATE has no flag for this.
+  const fs::UpdateOptions options = {.clears_set_id_bits =
+                                         !has_capability(request.identify_caller(), CAP_FSETID)};
   const LockedReply reply = {StatusReply(), offset + length};
   fs::Attributes attributes = node->inode->attributes;
   for (; offset < reply.end_offset; offset += fs::kMaxTransferBytes) {
@@ -207,12 +253,26 @@ Task<> FileService::sync_inode(Request& request, FuseNodeId node_id) {
   co_return kDone;
 }
 
+Task<> FileService::sync_file(Request& request, HandleId handle_id) {
+  const NodePointer node = handles_.at(handle_id).node;
+  co_await context_.requests.wait_for_abandoned_updates(node->get_inode_id().generation);
+  if (request.has_reply()) co_return kDone;
+  if (!unreported_writes_.has_error(handle_id)) co_return co_await sync_inode(request, node->id);
+  unreported_writes_.record_sync(handle_id);
+  co_return make_unreported_write_error(node->get_inode_id());
+}
+
 Task<> FileService::flush_file(Request& request, HandleId handle_id, uint64_t owner_id) {
   const NodePointer node = handles_.at(handle_id).node;
+  record_handle_use(handle_id);
+  // The descriptor is closed, and the locks end, whatever the reply is.
+  request.record_other_effect();
   co_await locks_.release_process_locks(node->get_inode_id(), handle_id, owner_id);
   // A correction in the background uses the mount, and would make an umount after this close fail.
   if (handles_.contains(handle_id)) poller_.start_polling(handle_id, node);
   co_await cache_.finish_corrections(node);
+  if (unreported_writes_.has_error(handle_id))
+    co_return make_unreported_write_error(node->get_inode_id());
   request.send_success();
   co_return kDone;
 }

@@ -11,6 +11,7 @@
 #include "mount/kernel_cache.h"
 #include "mount/lock_service.h"
 #include "mount/open_retries.h"
+#include "mount/unreported_writes.h"
 
 namespace minitx::mount {
 
@@ -37,6 +38,8 @@ class FileService {
                         uint64_t length);
   // Serves files and directories.
   Task<> sync_inode(Request& request, FuseNodeId node_id);
+  // Like sync_inode, but it first reports an error that a short count has hidden.
+  Task<> sync_file(Request& request, HandleId handle_id);
   // Each close of a descriptor sends this request.
   Task<> flush_file(Request& request, HandleId handle_id, uint64_t owner_id);
   Task<> release_file(Request& request, HandleId handle_id);
@@ -60,12 +63,19 @@ class FileService {
     uint64_t initial_data_version = 0;
     // The end of the last request, if it appended. The next part of a split call starts there.
     std::optional<uint64_t> append_end_offset;
+    // The end of the last request, if it succeeded and can be a part of a split call.
+    std::optional<uint64_t> split_offset;
   };
 
   // Opens the node's inode. Changes `options.access` to kDenyWrite if the handle is to be cached.
   Task<fs::Attributes> open_inode(NodePointer node, fs::OpenOptions& options);
   static fs::Result<fs::WriteMode> select_write_mode(const Handle& handle, uint64_t offset,
                                                      int open_flags);
+  // Stores the bytes of a write. `may_continue_call` means that the kernel may hide its error.
+  Task<fs::WriteResult> store_bytes(Request& request, HandleId handle_id, uint64_t offset,
+                                    Bytes data, fs::WriteMode mode, bool may_continue_call);
+  // Call at a request that shows that the open of the handle has returned.
+  void record_handle_use(HandleId handle_id);
 
   Context& context_;
   KernelCache& cache_;
@@ -74,6 +84,7 @@ class FileService {
   LockService& locks_;
   absl::flat_hash_map<HandleId, Handle> handles_;
   HandleId last_handle_id_ = 0;
+  UnreportedWrites unreported_writes_;
   FilePoller poller_ = {context_, cache_};
   bool has_logged_mapping_limit_ = false;
 };

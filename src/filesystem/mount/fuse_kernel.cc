@@ -9,6 +9,7 @@
 
 #include "fs/mount_interface.h"
 #include "mount/fuse_replies.h"
+#include "mount/thread_status.h"
 
 namespace minitx::mount {
 namespace {
@@ -67,6 +68,14 @@ bool FuseKernel::send_reply(RequestId request_id, const Reply& reply) {
 
 bool FuseKernel::is_interrupted(RequestId request_id) const {
   return fuse_req_interrupted(static_cast<fuse_req_t>(request_id)) != 0;
+}
+
+std::optional<bool> FuseKernel::find_fatal_signal(ThreadId thread_id) const {
+  return mount::find_fatal_signal(thread_id);
+}
+
+std::optional<uint64_t> FuseKernel::find_capabilities(ThreadId thread_id) const {
+  return mount::find_capabilities(thread_id);
 }
 
 void FuseKernel::expire_attributes(FuseNodeId node_id) {

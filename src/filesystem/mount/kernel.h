@@ -34,11 +34,15 @@ using ThreadId = uint32_t;
 // The id of every thread outside the mount's PID namespace.
 inline constexpr ThreadId kUnknownThreadId = 0;
 
-// All that the mount knows of a calling process. Its groups and capabilities are unknown.
+// All that the mount knows of a calling process. Its supplementary groups are unknown.
 struct Caller {
   uint32_t user_id = 0;
   uint32_t group_id = 0;
   ThreadId thread_id = kUnknownThreadId;
+  // The kernel has found that the caller of a write or truncation lacks CAP_FSETID.
+  bool clears_set_id_bits = false;
+  // The mask of the effective capabilities, if Request::identify_caller has found it.
+  std::optional<uint64_t> capabilities;
 };
 
 struct StatusReply {
@@ -119,6 +123,9 @@ class Kernel {
   virtual bool send_reply(RequestId request_id, const Reply& reply) = 0;
   // Returns whether the caller has received a signal.
   virtual bool is_interrupted(RequestId request_id) const = 0;
+  // For these two, see thread_status.h.
+  virtual std::optional<bool> find_fatal_signal(ThreadId thread_id) const = 0;
+  virtual std::optional<uint64_t> find_capabilities(ThreadId thread_id) const = 0;
 
   // Ends the timeout of the node's cached attributes.
   virtual void expire_attributes(FuseNodeId node_id) = 0;

@@ -3,6 +3,17 @@
 #include <absl/algorithm/container.h>
 
 namespace minitx::mount {
+namespace {
+
+// LockService::undo_unreported_grants cannot undo such a request.
+bool may_weaken_locks(const LockHolder& holder, const fs::FileLock& lock) {
+  if (holder.reported_ranges.empty()) return false;
+  // A conversion of flock releases the old lock before it waits.
+  return lock.kind == fs::LockKind::kWholeFile ||
+         fs::find_excess_lock(holder.reported_ranges, fs::apply_lock(holder.reported_ranges, lock));
+}
+
+}  // namespace
 
 HolderPointer LockService::find_holder(fs::InodeId inode, const LockOwner& owner) const {
   const auto entry = holders_.find({inode.generation, owner});
@@ -92,7 +103,11 @@ Task<> LockService::set_lock(Request& request, FuseNodeId node_id, HandleId hand
   const NodePointer node = context_.nodes.get_node(node_id);
   const LockOwner owner = {lock.kind, lock.owner};
   const HolderPointer previous_holder = find_holder(node->get_inode_id(), owner);
-  if (previous_holder) co_await prepare_lock_change(previous_holder, lock);
+  if (waits && lock.mode != fs::LockMode::kUnlocked) request.accept_handled_signals();
+  if (previous_holder) {
+    if (may_weaken_locks(*previous_holder, lock)) request.record_other_effect();
+    co_await prepare_lock_change(previous_holder, lock);
+  }
   if (lock.mode == fs::LockMode::kUnlocked) request.send_success();
   // This repeats if another thread of the owner has closed a descriptor of the file meanwhile.
   while (!request.has_reply()) {

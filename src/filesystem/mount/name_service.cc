@@ -42,9 +42,11 @@ UpdateKeys NameService::make_update_keys(const Entry& entry, UpdateKeys keys) {
   return keys;
 }
 
-fs::RemovalCheck NameService::make_removal_check(const Caller& caller, const Entry& entry) {
+fs::RemovalCheck NameService::make_removal_check(const Request& request, const Entry& entry) {
   fs::RemovalCheck check;
-  if ((entry.directory.mode & S_ISVTX) != 0 && !is_owner_or_root(caller, entry.directory)) {
+  const Caller& caller = request.get_caller();
+  if ((entry.directory.mode & S_ISVTX) != 0 &&
+      !is_owner_or_root(request.identify_caller(), entry.directory)) {
     // The kernel has applied the rule of the sticky bit to the inode of its lookup.
     const uint32_t checked_id = entry.node ? entry.node->kernel.attributes.user_id : caller.user_id;
     check.is_owner_allowed = [caller, checked_id](uint32_t user_id) {
@@ -91,7 +93,7 @@ Task<std::optional<fs::Attributes>> NameService::open_existing_file(Request& req
   if (S_ISDIR(found->mode)) co_return fs::make_errno(EISDIR, "name=\"{}\" is a directory", name);
   // The kernel checks no permission after a create, nor fs.protected_regular. It does after ESTALE
   // and a new lookup, but it repeats an open only once.
-  const Caller& caller = request.get_caller();
+  const Caller caller = request.identify_caller();
   const bool may_be_protected = (entry.directory.mode & S_ISVTX) != 0 &&
                                 found->user_id != caller.user_id &&
                                 !open_retries_.expects_retry(entry.name);
@@ -140,6 +142,7 @@ Task<> NameService::create_file(Request& request, Name name, uint32_t mode, int 
     co_return node.error();
   }
   const OpenReply file = files_.add_handle(*node, open_flags, access);
+  (*node)->creating_handle_id = file.handle_id;
   if (!request.send_reply(CreateReply{lookups_.make_entry_reply(**node), file})) {
     files_.remove_handle(file.handle_id);
     references_.drop_lookups(*node, 1);
@@ -184,7 +187,7 @@ Task<> NameService::remove_name(Request& request, Name name, bool expects_direct
   co_await context_.requests.begin_update(request, make_update_keys(entry));
   auto removal =
       context_.library.remove_name(entry.directory.inode, entry.name.name, expects_directory,
-                                   make_removal_check(request.get_caller(), entry));
+                                   make_removal_check(request, entry));
   co_await run_removal(request, std::move(removal), entry);
   co_return kDone;
 }
@@ -197,12 +200,12 @@ Task<> NameService::move_name(Request& request, Name old_name, Name new_name, un
   const Entry target = make_entry(std::move(new_name));
   const UpdateKeys keys = make_update_keys(target, make_update_keys(source));
   co_await context_.requests.begin_update(request, keys);
-  fs::RemovalCheck source_check = make_removal_check(request.get_caller(), source);
+  fs::RemovalCheck source_check = make_removal_check(request, source);
   source_check.expected_inode.reset();
   auto removal = context_.library.rename(
       source.directory.inode, source.name.name, target.directory.inode, target.name.name,
       flags == 0 ? fs::RenameMode::kReplace : fs::RenameMode::kNoReplace, source_check,
-      make_removal_check(request.get_caller(), target));
+      make_removal_check(request, target));
   const bool is_delivered = co_await run_removal(request, std::move(removal), target);
   if (is_delivered && source.node && source.node->lookup_count > 0) {
     context_.nodes.set_name(*source.node, target.name);

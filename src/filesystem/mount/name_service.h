@@ -38,7 +38,7 @@ class NameService {
 
   Entry make_entry(Name name) const;
   static UpdateKeys make_update_keys(const Entry& entry, UpdateKeys keys = {});
-  static fs::RemovalCheck make_removal_check(const Caller& caller, const Entry& entry);
+  static fs::RemovalCheck make_removal_check(const Request& request, const Entry& entry);
   Task<fs::Attributes> run_creation(Request& request, const Entry& entry,
                                     Task<fs::Attributes> creation);
   // Serves a create without O_EXCL. Returns std::nullopt if the name is gone again.

@@ -5,7 +5,10 @@
 
 namespace minitx::mount {
 
-NodeTable::NodeTable(const fs::Attributes& root) { create_node(root); }
+NodeTable::NodeTable(const fs::Attributes& root, uint64_t random_number) {
+  create_node(root);
+  next_id_ += random_number >> 1;
+}
 
 NodePointer NodeTable::find_node(FuseNodeId id) const {
   const auto entry = nodes_.find(id);

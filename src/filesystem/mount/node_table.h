@@ -65,6 +65,8 @@ struct Node {
   uint32_t handle_count = 0;
   uint32_t readable_handle_count = 0;
   uint32_t writable_handle_count = 0;
+  // The handle of FUSE_CREATE, until a request shows that its open has returned. Otherwise 0.
+  HandleId creating_handle_id = 0;
   // The kernel may open the node by `name` without a lookup.
   bool is_name_cached = false;
   // The kernel's inode could not be corrected, so the next lookup of `name` returns a new node.
@@ -82,7 +84,9 @@ using NodePointer = std::shared_ptr<Node>;
 // directories there.
 class NodeTable {
  public:
-  explicit NodeTable(const fs::Attributes& root);
+  // A file handle, as of name_to_handle_at, consists of a node id and outlives the mount. So each
+  // mount passes another `random_number`, which selects its ids.
+  NodeTable(const fs::Attributes& root, uint64_t random_number);
 
   const NodePointer& get_node(FuseNodeId id) const { return nodes_.at(id); }
   const absl::flat_hash_map<FuseNodeId, NodePointer>& get_nodes() const { return nodes_; }

@@ -5,6 +5,7 @@
 
 #include "mount/attributes.h"
 #include "mount/fuse_replies.h"
+#include "mount/init_flags.h"
 
 namespace minitx::mount {
 namespace {
@@ -28,7 +29,8 @@ void dispatch(fuse_req_t handle, Service Server::*service,
               std::type_identity_t<Parameters>... arguments) {
   Server& server = get_session_data(handle).server;
   const fuse_ctx& ids = *fuse_req_ctx(handle);
-  const Caller caller = {ids.uid, ids.gid, static_cast<ThreadId>(ids.pid)};
+  const Caller caller = {ids.uid, ids.gid, static_cast<ThreadId>(ids.pid),
+                         has_set_id_removal_flag()};
   server.context.requests.start_request(handle, caller, [&](Request& request) {
     return (server.*service.*method)(request, std::move(arguments)...);
   });
@@ -198,10 +200,12 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                             off_t length, fuse_file_info*) {
     dispatch(request, kFiles, &FileService::allocate_bytes, node, mode, offset, length);
   };
-  operations.fsync = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info*) {
+  operations.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* file) {
+    dispatch(request, kFiles, &FileService::sync_file, file->fh);
+  };
+  operations.fsyncdir = [](fuse_req_t request, fuse_ino_t node, int, fuse_file_info*) {
     dispatch(request, kFiles, &FileService::sync_inode, node);
   };
-  operations.fsyncdir = operations.fsync;
   operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
     if (serve_helper_close(request, *file)) return;
     dispatch(request, kFiles, &FileService::flush_file, file->fh, file->lock_owner);

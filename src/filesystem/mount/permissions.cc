@@ -10,13 +10,23 @@ bool has_same_permissions(const fs::Attributes& left, const fs::Attributes& righ
          left.group_id == right.group_id;
 }
 
+bool has_set_id_bits(const fs::Attributes& attributes) {
+  constexpr uint32_t kGroupBits = S_ISGID | S_IXGRP;
+  return !S_ISDIR(attributes.mode) &&
+         ((attributes.mode & S_ISUID) != 0 || (attributes.mode & kGroupBits) == kGroupBits);
+}
+
+bool has_capability(const Caller& caller, int capability) {
+  return caller.capabilities ? (*caller.capabilities >> capability & 1) != 0 : caller.user_id == 0;
+}
+
 bool is_owner_or_root(const Caller& caller, const fs::Attributes& attributes) {
-  return caller.user_id == 0 || caller.user_id == attributes.user_id;
+  return has_capability(caller, CAP_FOWNER) || caller.user_id == attributes.user_id;
 }
 
 bool is_access_certain(const Caller& caller, const fs::Attributes& attributes, uint32_t mask) {
   const auto has_bits = [&](int shift) { return (attributes.mode >> shift & mask) == mask; };
-  if (caller.user_id == 0) return true;
+  if (has_capability(caller, CAP_DAC_OVERRIDE)) return true;
   if (caller.user_id == attributes.user_id) return has_bits(6);
   return has_bits(3) && (caller.group_id == attributes.group_id || has_bits(0));
 }
@@ -35,7 +45,7 @@ fs::OpenAccess get_open_access(int open_flags) {
 }
 
 fs::UpdateOptions make_content_update_options(const Caller& caller) {
-  return {.clears_set_id_bits = caller.user_id != 0};
+  return {.clears_set_id_bits = caller.clears_set_id_bits};
 }
 
 }  // namespace minitx::mount

@@ -9,12 +9,28 @@ namespace {
 
 // This exceeds a failover, which must not give EINTR to a program with a timer.
 constexpr Duration kInterruptionDelay = std::chrono::seconds(5);
+// A request that waits for no node usually ends by itself within this time.
+constexpr Duration kFatalSignalDelay = std::chrono::milliseconds(200);
 constexpr Duration kHandlerDelay = std::chrono::milliseconds(500);
 
 }  // namespace
 
 uint64_t make_entry_key(fs::InodeId directory, const std::string& name) {
   return absl::HashOf(directory.generation, name);
+}
+
+bool Request::is_ended_by_signal(Duration wait_duration) const {
+  if (wait_duration < kFatalSignalDelay || !is_interrupted()) return false;
+  // The kernel reports only the first signal, so each call looks for a fatal one again.
+  const std::optional<bool> is_fatal = kernel_.find_fatal_signal(caller_.thread_id);
+  if (is_fatal.value_or(false)) return true;
+  return wait_duration >= kInterruptionDelay && !ignores_interrupts_ &&
+         (!is_fatal.has_value() || accepts_handled_signals_);
+}
+
+void Request::send_error(int error_number) {
+  if (!has_reply() && failure_handler_ && may_have_updated()) failure_handler_();
+  send_reply(StatusReply{error_number});
 }
 
 void RequestTable::finish_request(std::list<Request>::iterator request, const fs::Error& error) {
@@ -25,7 +41,7 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
   } else if (error_number == EINTR && request->cancellation_error_number_ != 0) {
     error_number = request->get_abandonment_error_number();
   }
-  if (error_number != 0) request->send_reply(StatusReply{error_number});
+  if (error_number != 0) request->send_error(error_number);
   const bool was_abandoned_update = std::erase(abandoned_updates_, &*request) > 0;
   requests_.erase(request);
   if (!was_abandoned_update) return;
@@ -46,8 +62,7 @@ void RequestTable::abandon_requests(Duration timeout) {
       spdlog::error("a system call timed out: user_id={} timeout_ms={}", request.caller_.user_id,
                     timeout / std::chrono::milliseconds(1));
       error_number = EIO;
-    } else if (error_number == 0 && wait_duration >= kInterruptionDelay &&
-               !request.ignores_interrupts_ && request.is_interrupted()) {
+    } else if (error_number == 0 && request.is_ended_by_signal(wait_duration)) {
       error_number = EINTR;
     }
     if (error_number != 0) abandon_request(request);
@@ -59,7 +74,8 @@ void RequestTable::abandon_request(Request& request) {
   request.cancellation_.cancel();
   const State state = request.get_update_state();
   if (state == State::kSending) return;
-  request.send_reply(StatusReply{request.get_abandonment_error_number()});
+  request.is_abandoned_ = true;
+  request.send_error(request.get_abandonment_error_number());
   if (state != State::kUnknown) return;
   request.abandoned_index_ = abandoned_count_++;
   abandoned_updates_.push_back(&request);

@@ -1,9 +1,10 @@
 // The FUSE requests and background tasks that are running.
 //
-// The kernel cannot end a process before each of its requests has a reply. So a request that is
-// interrupted after 5 s of waiting, or that exceeds the timeout, is abandoned: it gets an error,
-// and starts no further attempt of an update. An attempt that is in flight can still commit. Until
-// its outcome is known, the requests that depend on it wait.
+// The kernel cannot end a process before each of its requests has a reply. So a request whose
+// process is being killed, or that exceeds the timeout, is abandoned: it gets an error, and starts
+// no further attempt of an update. An attempt that is in flight can still commit. Until its outcome
+// is known, the requests that depend on it wait. If the mount cannot tell whether a signal is
+// fatal, it abandons the request after 5 s of waiting.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -37,16 +38,32 @@ class Request {
       : kernel_(kernel), clock_(clock), id_(id), caller_(caller) {}
 
   const Caller& get_caller() const { return caller_; }
+  // Like get_caller, with the capabilities. It costs a read of /proc.
+  Caller identify_caller() const {
+    Caller caller = caller_;
+    caller.capabilities = kernel_.find_capabilities(caller.thread_id);
+    return caller;
+  }
   Observation make_observation(const fs::Attributes& attributes) const {
     return {attributes, arrival_time_};
   }
   bool has_reply() const { return id_ == nullptr; }
+  bool is_abandoned() const { return is_abandoned_; }
   bool is_interrupted() const { return has_reply() || kernel_.is_interrupted(id_); }
-  // After this call, only the timeout abandons the request.
+  // After this call, no signal abandons the request unless it is known to be fatal.
   void ignore_interrupts() { ignores_interrupts_ = true; }
+  // After this call, a handled signal abandons the request too, after 5 s of waiting.
+  void accept_handled_signals() { accepts_handled_signals_ = true; }
+  // Call if the system call can have an effect besides the updates of begin_update. The request is
+  // then never abandoned with EINTR.
+  void record_other_effect() { has_other_effect_ = true; }
+  // Returns whether an update since begin_update has committed or still can.
+  bool may_have_updated() const { return get_update_state() != fs::Cancellation::State::kNoEffect; }
   void restart_timeout() { wait_start_time_ = clock_.get_time(); }
   // `handler` is called once if the request has no reply after 500 ms.
   void set_delay_handler(std::function<void()> handler) { delay_handler_ = std::move(handler); }
+  // `handler` is called once if RequestTable replies with an error although may_have_updated().
+  void set_failure_handler(std::function<void()> handler) { failure_handler_ = std::move(handler); }
 
   // Does nothing if the request has a reply. Returns whether the kernel got this one.
   bool send_reply(const Reply& reply) {
@@ -62,9 +79,10 @@ class Request {
     return update_keys_.empty() ? fs::Cancellation::State::kNoEffect : cancellation_.get_state();
   }
   int get_abandonment_error_number() const {
-    return get_update_state() == fs::Cancellation::State::kNoEffect ? cancellation_error_number_
-                                                                    : EIO;
+    return may_have_updated() || has_other_effect_ ? EIO : cancellation_error_number_;
   }
+  bool is_ended_by_signal(Duration wait_duration) const;
+  void send_error(int error_number);
 
   Kernel& kernel_;
   const Clock& clock_;
@@ -73,6 +91,7 @@ class Request {
   Clock::Time arrival_time_ = clock_.get_time();
   Clock::Time wait_start_time_ = arrival_time_;
   std::function<void()> delay_handler_;
+  std::function<void()> failure_handler_;
   UpdateKeys update_keys_;
   fs::Cancellation cancellation_;
   // EINTR or EIO once the request is cancelled.
@@ -80,6 +99,9 @@ class Request {
   // The value of RequestTable::abandoned_count_ before this request was abandoned.
   uint64_t abandoned_index_ = 0;
   bool ignores_interrupts_ = false;
+  bool accepts_handled_signals_ = false;
+  bool has_other_effect_ = false;
+  bool is_abandoned_ = false;
 };
 
 class RequestTable {

@@ -21,7 +21,8 @@ struct Server {
   // All arguments but `root` must outlive the server.
   Server(fs::FileSystem& file_system, const MountOptions& options, Kernel& kernel, Clock& clock,
          const fs::Attributes& root)
-      : context{file_system, options, kernel, clock, NodeTable(root)} {}
+      : context{file_system, options, kernel, clock,
+                NodeTable(root, fs::MountInterface(file_system).draw_random_number())} {}
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
 

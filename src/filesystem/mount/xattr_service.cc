@@ -22,14 +22,15 @@ Task<> send_bytes(Request& request, Bytes bytes, size_t max_bytes) {
 
 // The kernel may have checked the access to a user attribute against outdated permissions. `mask`
 // is R_OK or W_OK.
-fs::UpdateOptions make_permission_check(const Caller& caller, const KernelInode& kernel,
+fs::UpdateOptions make_permission_check(const Request& request, const KernelInode& kernel,
                                         const std::string& name, uint32_t mask) {
   fs::UpdateOptions options;
-  if (caller.user_id == 0 || !name.starts_with("user.")) return options;
-  options.check_permission = [caller, mask, checked = kernel.attributes,
+  if (!name.starts_with("user.")) return options;
+  options.check_permission = [&request, mask, checked = kernel.attributes,
                               is_outdated = kernel.is_outdated()](
                                  const fs::Attributes& current) -> std::optional<fs::Error> {
     if (!is_outdated && has_same_permissions(current, checked)) return std::nullopt;
+    const Caller caller = request.identify_caller();
     const bool needs_owner = mask == W_OK && S_ISDIR(current.mode) && (current.mode & S_ISVTX) != 0;
     if (is_access_certain(caller, current, mask) &&
         (!needs_owner || is_owner_or_root(caller, current))) {
@@ -58,8 +59,7 @@ Task<> XattrService::get_xattr(Request& request, FuseNodeId node_id, std::string
     co_return fs::make_errno(EOPNOTSUPP, "unsupported attribute: name=\"{}\"", name);
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
-  const fs::UpdateOptions options =
-      make_permission_check(request.get_caller(), node->kernel, name, R_OK);
+  const fs::UpdateOptions options = make_permission_check(request, node->kernel, name, R_OK);
   co_await context_.requests.wait_for_abandoned_updates(inode.generation);
   const fs::Result<Bytes> value =
       co_await context_.library.get_xattr(inode, name, options).capture();
@@ -76,7 +76,9 @@ Task<> XattrService::list_xattrs(Request& request, FuseNodeId node_id, size_t ma
   Bytes list;
   for (const std::string& name : *names) {
     // For each other request, the kernel checks this permission.
-    if (name.starts_with("trusted.") && request.get_caller().user_id != 0) continue;
+    if (name.starts_with("trusted.") && !has_capability(request.identify_caller(), CAP_SYS_ADMIN)) {
+      continue;
+    }
     list.append(name).push_back('\0');
   }
   co_return co_await send_bytes(request, list, max_bytes);
@@ -93,8 +95,7 @@ Task<> XattrService::update_xattr(Request& request, FuseNodeId node_id, std::str
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   node->kernel.record_locked_request();
-  const fs::UpdateOptions options =
-      make_permission_check(request.get_caller(), node->kernel, name, W_OK);
+  const fs::UpdateOptions options = make_permission_check(request, node->kernel, name, W_OK);
   co_await context_.requests.begin_update(request, inode);
   const fs::Result<> updated =
       co_await context_.library.update_xattr(inode, name, value, mode, options).capture();

@@ -35,6 +35,12 @@ class FakeKernel final : public Kernel {
   bool is_interrupted(RequestId request_id) const override {
     return static_cast<const Call*>(request_id)->is_interrupted;
   }
+  std::optional<bool> find_fatal_signal(ThreadId /*thread_id*/) const override {
+    return has_fatal_signal;
+  }
+  std::optional<uint64_t> find_capabilities(ThreadId /*thread_id*/) const override {
+    return capabilities;
+  }
 
   void expire_attributes(FuseNodeId node_id) override { record_event("expire", node_id); }
   Task<> invalidate_pages(NodeLocation location) override {
@@ -90,6 +96,8 @@ class FakeKernel final : public Kernel {
   Duration raise_delay = {};
   Duration fetch_delay = {};
   PathState path_state = PathState::kFound;
+  std::optional<bool> has_fatal_signal;
+  std::optional<uint64_t> capabilities;
   bool accepts_replies = true;
   bool are_nodes_reachable = true;
   bool has_inode_lock = false;

@@ -178,7 +178,7 @@ TEST_F(FileServiceTest, AnotherMountsExecutableCannotBeOpenedForWriting) {
 }
 
 TEST_F(FileServiceTest, AFormerOwnerCannotChangeTheMode) {
-  caller_ = {1000, 1000};
+  caller_ = {.user_id = 1000, .group_id = 1000, .clears_set_id_bits = true};
   run_task(fs_->set_attributes(file_, {.user_id = 1000}));
   get_attributes(node_id_);
   run_task(fs_->set_attributes(file_, {.user_id = 0}));

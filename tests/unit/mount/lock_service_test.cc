@@ -78,5 +78,35 @@ TEST_F(LockServiceTest, ANonblockingCallWaitsForAnotherMountsClose) {
   EXPECT_EQ(get_error_number(wait_for_reply(call)), 0);
 }
 
+TEST_F(LockServiceTest, AnInterruptedCallThatCanWeakenALockGivesEio) {
+  uint64_t owner = 0;
+  for (const auto mode :
+       {fs::LockMode::kUnlocked, fs::LockMode::kShared, fs::LockMode::kExclusive}) {
+    ++owner;
+    fs::FileLock lock = make_byte_lock(owner, owner);
+    ASSERT_EQ(set_lock(lock), 0);
+    lock.mode = mode;
+    cluster_.stopped_node_ids = {file_.get_node_id()};
+    Call& call = start_lock(lock);
+    call.is_interrupted = true;
+    run_for(6s);
+    cluster_.stopped_node_ids.clear();
+    EXPECT_EQ(get_error_number(wait_for_reply(call)),
+              mode == fs::LockMode::kExclusive ? EINTR : EIO);
+    run_for(1s);
+  }
+}
+
+TEST_F(LockServiceTest, AHandledSignalEndsABlockingLockInAnOutage) {
+  kernel_.has_fatal_signal = false;
+  cluster_.stopped_node_ids = {file_.get_node_id()};
+  Call& call = start_lock(kWholeFileLock, /*waits=*/true);
+  call.is_interrupted = true;
+  run_for(6s);
+  EXPECT_TRUE(call.reply);
+  cluster_.stopped_node_ids.clear();
+  EXPECT_EQ(get_error_number(wait_for_reply(call)), EINTR);
+}
+
 }  // namespace
 }  // namespace minitx::mount

@@ -1,0 +1,81 @@
+#include "mount/thread_status.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <csignal>
+#include <string>
+#include <string_view>
+
+#include "config/files.h"
+
+namespace minitx::mount {
+namespace {
+
+constexpr uint64_t make_signal_mask(std::initializer_list<int> numbers) {
+  uint64_t mask = 0;
+  for (const int number : numbers) mask |= uint64_t{1} << (number - 1);
+  return mask;
+}
+
+// The default action of each other signal ends the process.
+constexpr uint64_t kNonfatalSignals =
+    make_signal_mask({SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH});
+
+// Returns "" on an error.
+std::string read_proc_file(const std::string& relative_path) {
+  StatusOr<std::string> contents = read_file("/proc/" + relative_path);
+  return contents.ok() ? *std::move(contents) : std::string();
+}
+
+// The kernel escapes a newline in the thread's name, so that name cannot imitate a field.
+std::string_view find_field(std::string_view status, std::string_view name) {
+  const std::string prefix = fmt::format("\n{}:\t", name);
+  const size_t offset = status.find(prefix);
+  if (offset == std::string_view::npos) return {};
+  status.remove_prefix(offset + prefix.size());
+  return status.substr(0, status.find('\n'));
+}
+
+uint64_t parse_mask(std::string_view status, std::string_view name) {
+  uint64_t mask = 0;
+  const std::string_view digits = find_field(status, name);
+  std::from_chars(digits.begin(), digits.end(), mask, 16);
+  return mask;
+}
+
+// Returns "" if /proc does not show the thread.
+std::string read_thread_status(ThreadId thread_id) {
+  // `thread_id` is of the mount's PID namespace. NSpid has several ids if /proc is of an outer one.
+  static const bool has_same_namespace = [] {
+    const std::string status = read_proc_file("self/status");
+    return !status.empty() && find_field(status, "NSpid").find('\t') == std::string_view::npos;
+  }();
+  if (thread_id == kUnknownThreadId || !has_same_namespace) return {};
+  return read_proc_file(fmt::format("{}/status", thread_id));
+}
+
+}  // namespace
+
+std::optional<bool> find_fatal_signal(ThreadId thread_id) {
+  const std::string status = read_thread_status(thread_id);
+  if (find_field(status, "SigPnd").empty()) return std::nullopt;
+  const uint64_t pending_mask = parse_mask(status, "SigPnd") | parse_mask(status, "ShdPnd");
+  // A tracer can suppress each other signal.
+  if (find_field(status, "TracerPid") != "0") {
+    return (pending_mask & make_signal_mask({SIGKILL})) != 0;
+  }
+  return (pending_mask & ~(kNonfatalSignals | parse_mask(status, "SigBlk") |
+                           parse_mask(status, "SigIgn") | parse_mask(status, "SigCgt"))) != 0;
+}
+
+std::optional<uint64_t> find_capabilities(ThreadId thread_id) {
+  const std::string status = read_thread_status(thread_id);
+  if (status.empty()) return std::nullopt;
+  const uint64_t mask = parse_mask(status, "CapEff");
+  // Unlike the link ns/user, this file needs no permission to trace the thread.
+  static const std::string own_id_map = read_proc_file("self/uid_map");
+  return mask != 0 && read_proc_file(fmt::format("{}/uid_map", thread_id)) == own_id_map ? mask : 0;
+}
+
+}  // namespace minitx::mount

@@ -1,0 +1,19 @@
+// Reads from /proc what no FUSE request tells about its thread. No function waits for that thread.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "mount/kernel.h"
+
+namespace minitx::mount {
+
+// Both functions return std::nullopt if /proc does not show the thread.
+
+// Returns whether a pending signal will end the thread's process.
+std::optional<bool> find_fatal_signal(ThreadId thread_id);
+// Returns the mask of the effective capabilities, which is 0 for a thread in another user
+// namespace.
+std::optional<uint64_t> find_capabilities(ThreadId thread_id);
+
+}  // namespace minitx::mount
