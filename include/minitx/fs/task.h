@@ -2,7 +2,8 @@
 //
 // A Task does nothing until it is awaited or started. `co_await task` yields its value; if the task
 // fails, the awaiting coroutine ends at that point with the same error, and its local variables are
-// destroyed as usual. `co_await task.capture()` yields a Result instead.
+// destroyed as usual, before its caller continues. `co_await task.capture()` yields a Result
+// instead.
 #pragma once
 
 #include <coroutine>
@@ -53,17 +54,26 @@ struct PromiseBase {
   // Passes control, or the error, to the awaiting coroutine, which may destroy this promise.
   void finish() {
     is_finished = true;
-    if (error.number != 0 && error_receiver != nullptr) {
-      error_receiver->fail(std::move(error));
+    if (error.number != 0) {
+      fail(std::move(error));
     } else if (continuation) {
       continuation.resume();
     }
   }
+  // Destroys the suspended coroutine, and then passes `failure` to the awaiting one.
   void fail(Error failure) {
-    error = std::move(failure);
-    finish();
+    const std::coroutine_handle<> awaiting = continuation;
+    PromiseBase* const receiver = error_receiver;
+    Error* const output = error_output;
+    std::exchange(*owner, {}).destroy();
+    if (receiver != nullptr) return receiver->fail(std::move(failure));
+    if (output != nullptr) *output = std::move(failure);
+    if (awaiting) awaiting.resume();
   }
 
+  // The handle in the Task of this coroutine.
+  std::coroutine_handle<>* owner = nullptr;
+  Error* error_output = nullptr;
   Error error;
   bool is_finished = false;
   Trace* trace = nullptr;
@@ -102,6 +112,7 @@ class [[nodiscard]] Task {
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
     void return_value(T result) { value = std::move(result); }
+    // Precondition: failure.number != 0.
     void return_value(const Error& failure) { error = failure; }
     void unhandled_exception() { std::terminate(); }
 
@@ -112,68 +123,77 @@ class [[nodiscard]] Task {
   struct Awaiter : std::suspend_always {
     template <typename Promise>
     bool await_suspend(std::coroutine_handle<Promise> awaiting) {
-      promise_type& promise = handle.promise();
+      promise_type& promise = task->get_promise();
       if (promise.trace == nullptr) promise.trace = awaiting.promise().trace;
       if (promise.cancellation == nullptr) promise.cancellation = awaiting.promise().cancellation;
-      handle.resume();
-      if (!promise.is_finished) {
+      promise.error_output = &error;
+      task->handle_.resume();
+      if (!task->is_finished()) {
         promise.continuation = awaiting;
         if (!kCapturesError) promise.error_receiver = &awaiting.promise();
         return true;
       }
-      if (kCapturesError || promise.value) return false;
-      awaiting.promise().fail(std::move(promise.error));
+      if (kCapturesError || task->handle_) return false;
+      awaiting.promise().fail(std::move(error));
       return true;
     }
     auto await_resume() {
-      promise_type& promise = handle.promise();
       if constexpr (kCapturesError) {
-        return promise.value ? Result<T>(*std::move(promise.value))
-                             : Result<T>(std::move(promise.error));
+        return task->handle_ ? Result<T>(*std::move(task->get_promise().value))
+                             : Result<T>(std::move(error));
       } else {
-        return *std::move(promise.value);
+        return *std::move(task->get_promise().value);
       }
     }
 
-    Handle handle;
+    Task* task;
+    Error error;
   };
 
-  Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
+  Task(Task&& other) noexcept : Task(std::exchange(other.handle_, {})) {}
   ~Task() {
     if (handle_) handle_.destroy();
   }
 
-  Awaiter<false> operator co_await() { return {{}, handle_}; }
-  Awaiter<true> capture() { return {{}, handle_}; }
+  Awaiter<false> operator co_await() { return {{}, this, {}}; }
+  Awaiter<true> capture() { return {{}, this, {}}; }
 
   // Adds this task's minitransactions to `trace`, which must outlive the task.
   Task record_trace(Trace& trace) && {
-    handle_.promise().trace = &trace;
+    get_promise().trace = &trace;
     return std::move(*this);
   }
 
   // For the library's own use. `cancellation` covers the tasks that this one awaits, and must
   // outlive it.
   Task attach_cancellation(Cancellation& cancellation) && {
-    handle_.promise().cancellation = &cancellation;
+    get_promise().cancellation = &cancellation;
     return std::move(*this);
   }
 
   // Runs the task up to its first wait. The task stays owned by this object, and its result is
   // discarded.
   void start() { handle_.resume(); }
-  bool is_finished() const { return handle_.promise().is_finished; }
+  bool is_finished() const { return !handle_ || get_promise().is_finished; }
 
  private:
-  explicit Task(Handle handle) : handle_(handle) {}
+  explicit Task(std::coroutine_handle<> handle) : handle_(handle) {
+    if (handle_) get_promise().owner = &handle_;
+  }
 
-  Handle handle_;
+  promise_type& get_promise() const { return Handle::from_address(handle_.address()).promise(); }
+
+  // Null after a failure.
+  std::coroutine_handle<> handle_;
 };
 
-// Runs `task` and passes its Result to `callback`, which may happen inside this call.
+// Runs `task` and passes its Result to `callback`, which may happen inside this call. The task's
+// parameters and local variables are destroyed first.
 template <typename T, typename Callback>
 internal::DetachedCoroutine start_task(Task<T> task, Callback callback) {
-  Result<T> result = co_await task.capture();
+  std::optional<Task<T>> running(std::move(task));
+  Result<T> result = co_await running->capture();
+  running.reset();
   callback(std::move(result));
 }
 
