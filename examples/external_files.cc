@@ -23,8 +23,8 @@ namespace {
 
 namespace fs = minitx::fs;
 
-// Direct I/O needs aligned memory, offsets and lengths. The pool's blocks must be at least as
-// large.
+// Direct I/O needs aligned memory, offsets and lengths. Each write is padded to this size, so
+// with smaller pool blocks it would leave its allocation and overwrite other files.
 constexpr size_t kSectorBytes = 4096;
 struct alignas(kSectorBytes) Sector {
   char bytes[kSectorBytes];
@@ -70,6 +70,10 @@ void read_extent(int disk, const fs::Extent& extent, std::string& contents) {
 void put_file(fs::FileSystem& file_system, int disk, const std::string& pool_name,
               const std::string& name, std::string_view contents) {
   const fs::Pool pool = get_value(file_system.wait(file_system.find_pool(pool_name)));
+  if (pool.block_bytes < kSectorBytes) {
+    throw std::runtime_error("the pool has block_bytes=" + std::to_string(pool.block_bytes) +
+                             ", but this program needs at least " + std::to_string(kSectorBytes));
+  }
   const fs::InodeId root = file_system.get_root();
   const std::string temporary_name = name + ".tmp" + std::to_string(std::random_device()());
   const fs::InodeId file =

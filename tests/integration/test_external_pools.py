@@ -2,8 +2,10 @@
 
 import errno
 import hashlib
+import json
 import os
 import random
+import struct
 import subprocess
 import threading
 import time
@@ -160,6 +162,36 @@ def test_no_reader_gets_wrong_data_while_writers_and_servers_are_killed(start_cl
     cluster.start()
     assert {name: disk.get_file(name) for name in names} == expected
     assert cluster.run_json("fs", "check")["consistent"]
+
+
+def test_the_example_refuses_blocks_that_are_smaller_than_its_writes(start_cluster, tmp_path):
+    cluster = start_cluster(replica_count=1)
+    disk = Disk(cluster, tmp_path / "disk", 64 * BLOCK_BYTES)
+    cluster.run("fs", "pool", "create", "small", "--size", 64 * 512, "--block-size", 512)
+    result = subprocess.run([*disk.command, "put", "small", "frame"], input=b"pixels",
+                            capture_output=True, timeout=120)
+    assert result.returncode == 1
+    assert b"block_bytes=512, but this program needs at least 4096" in result.stderr
+    assert not any((tmp_path / "disk").read_bytes())
+
+
+def test_the_check_reports_a_pool_name_that_is_not_utf_8(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1, node_size="8MiB")
+    name = b"caf\xe9"
+    cluster.run("fs", "pool", "create", os.fsdecode(name), "--size", "1MiB", "--block-size", "4KiB",
+                text=False)
+    disk = cluster.cluster_file.with_name("disk")
+    disk.write_bytes(bytes(1 << 20))
+    subprocess.run([EXAMPLE, cluster.cluster_file, disk, "put", name, "frame"], input=b"pixels",
+                   check=True, timeout=120)
+    # After its tag, the pool's summary counts one used block in all, and one in the first bitmap.
+    image = cluster.run("read", 0, 0, "8MiB", "--raw", text=False).stdout
+    counts = struct.pack("<QQ", 1, 1).ljust(4088, b"\0")
+    [offset] = [offset for offset in range(8, len(image), 4096) if image.startswith(counts, offset)]
+    cluster.run("write", 0, offset, "x")
+    result = cluster.run("fs", "check", "--offline", "--json", check=False)
+    assert result.returncode == 1
+    assert 'pool="caf\ufffd"' in json.loads(result.stdout)["problems"][0]["message"]
 
 
 def test_the_benchmark_verifies_external_files_while_clients_are_killed(start_cluster, tmp_path):

@@ -68,7 +68,8 @@ void print_json_report(const fs::CheckReport& report, uint64_t verified_file_cou
     json["problems"].push_back(
         {{"kind", get_problem_name(problem.kind)}, {"message", problem.message}});
   }
-  fmt::print("{}\n", json.dump());
+  // A message can have a name, which can be any bytes.
+  fmt::print("{}\n", json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 void print_text_report(const fs::CheckReport& report, uint64_t verified_file_count) {
