@@ -6,10 +6,13 @@
 
 **Cause.** A file system of 0.2.1 has no table of its groups. Its first open stored one with every group that existed then.
 
-**Fix.** The table ends with the last group of each node whose header marks a unit and is zero in the 512 bytes before its bitmaps. Later groups are adopted like those of
-a new node, up to the first that holds data. Other data whose first nonzero byte is at offset 512 to 4,095 of a group would still pass for the file system's.
+**Fix.** The table ends with the last group of each node that has a well-formed inode, or a block or directory record of such an inode. Later groups are adopted like those of
+a new node, up to the first that holds data.
 
-**Cost.** That first open needs every node. The bytes of removed files cannot be told from other data, so a nearly empty file system can lose
+The first fix trusted each header that marks a unit and is zero in the 512 bytes before its bitmaps. Other data whose first nonzero byte was at offset 512 to 4,095 of a group
+still passed for the file system's, as a review of this journal pointed out.
+
+**Cost.** That first open needs every node, and reads all inodes, pointer blocks and directory indexes. The bytes of removed files cannot be told from other data, so a nearly empty file system can lose
 free space until `minitx fs format --overwrite`, which keeps its files.
 
-**Test.** `GrowthTest.AFileSystemWithoutATableLeavesLaterDataAlone`.
+**Tests.** `GrowthTest.AFileSystemWithoutATableLeavesLaterDataAlone`, `GrowthTest.OtherDataThatLooksLikeBitmapsIsNotPartOfAVersion1FileSystem`.

@@ -93,7 +93,7 @@ class FileSystem {
   // Reads 16 bytes of each stored summary, so it is exact if nothing changes meanwhile.
   Task<PoolUsage> get_pool_usage(PoolId pool);
   // Fails with EBUSY if a block is in use. If one is allocated during the call, or the caller dies,
-  // the pool can stay closed, until a later call removes it.
+  // the pool can stay closing or closed, until a later call removes it.
   Task<> remove_pool(std::string name);
 
   // These six need an external file, on which read, write, append, allocate_blocks, allocate_bytes
@@ -145,7 +145,9 @@ class FileSystem {
   // close. Opens nest; the first open and the last close each take one exchange. Fails with ENFILE
   // if the inode's node has too many open files and locks.
   Task<> open_inode(InodeId inode);
-  // Ends the open even if it fails; the release is then repeated in the background.
+  // Ends the open even if it fails; the release is then repeated in the background. For an external
+  // file, each close takes an exchange, and fails with ESTALE if the file was freed while it was
+  // open, which an expiry allows. Bytes read from its extents are valid only if this succeeds.
   Task<> close_inode(InodeId inode);
 
   // Sets the mode of a range for one owner, by the rules of POSIX, and returns once that is

@@ -27,8 +27,10 @@ struct Pool {
   std::string name;
   uint64_t size = 0;  // In bytes.
   uint64_t block_bytes = 0;
-  // A remove_pool has begun and not finished, so the pool allocates nothing.
+  // A remove_pool has closed the pool and not finished, so the pool allocates nothing.
   bool is_closed = false;
+  // A remove_pool has begun and not yet closed the pool, so an allocation can fail with ESTALE.
+  bool is_closing = false;
 };
 
 struct PoolUsage {

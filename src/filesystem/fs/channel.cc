@@ -176,7 +176,9 @@ Task<Bytes> Channel::read(Address address, size_t length, Deadline deadline) {
 
 Task<bool> Channel::probe_node(NodeId node_id, Duration timeout) {
   const Deadline deadline = std::chrono::steady_clock::now() + timeout;
-  const Result<Bytes> result = co_await read(get_group_address(node_id, 0), 1, deadline).capture();
+  const Address group = get_group_address(node_id, 0);
+  const Address address = contains(group) ? group : make_address(node_id, 0);
+  const Result<Bytes> result = co_await read(address, 1, deadline).capture();
   co_return result.ok();
 }
 

@@ -84,6 +84,9 @@ class Channel {
   Deadline make_deadline() const { return std::chrono::steady_clock::now() + options_.timeout; }
   // Returns a result with an ok status. Resolves an unknown outcome, and resends a minitransaction
   // that certainly had no effect until `deadline`. `ack` overrides that of the options.
+  //
+  // The channel acknowledges rollback notices by itself, which ends the session's dependencies. So
+  // `items` must compare each earlier result that they rely on, unless that result was durable.
   Task<TransactionResult> execute(const Minitransaction& items, Deadline deadline,
                                   std::optional<Acknowledgment> ack = std::nullopt);
   // The two steps of execute. The second is for a `result` of the first whose status is not ok.
@@ -101,7 +104,7 @@ class Channel {
   // See MountInterface::limit_outcome_waits.
   void limit_outcome_waits(Duration timeout);
   Task<Bytes> read(Address address, size_t length, Deadline deadline);
-  // Returns whether the node answers a read within `timeout`. Precondition: it has a group.
+  // Returns whether the node answers a read within `timeout`.
   Task<bool> probe_node(NodeId node_id, Duration timeout);
   Task<> sync();
   Task<> sleep_for(Duration delay);

@@ -169,10 +169,10 @@ Task<> check_section(Volume& volume, Scan& scan, const Pool& pool, uint64_t sect
                            geometry.get_first_bitmap(section_index + 1) - first_index};
   std::vector<Address> addresses = co_await read_page_addresses(volume, range);
   addresses.push_back(summary_address);
-  const std::vector<Bytes> contents = co_await read_pages(volume, addresses, kBlockBytes);
+  const std::vector<Bytes> contents = co_await read_pages(volume.channel, addresses, kBlockBytes);
   const auto summary = parse_page<PoolSummary>(contents.back());
   PoolSummary expected;
-  if (summary_address != 0 && !(pool.is_closed && summary.header.tag == 0)) {
+  if (summary_address != 0 && !((pool.is_closing || pool.is_closed) && summary.header.tag == 0)) {
     expected.header.tag = make_page_tag(pool.id, section_index);
   }
   for (size_t index = 0; index < range.count; ++index) {

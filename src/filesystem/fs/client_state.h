@@ -115,6 +115,8 @@ struct ClientState {
   }
 
   ClientId id;
+  // Equals `id` once that record is known to be durable.
+  ClientId durable_id;
   // A second record, created by a lock call while the node of the first one was unavailable.
   std::optional<ClientId> separate_lock_id;
   // True once a MountInterface exists, whose writes need gap maps.

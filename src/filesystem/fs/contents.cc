@@ -145,7 +145,7 @@ void write_if_set(Transaction& transaction, Field field, const std::optional<T>&
 }
 
 // Adds the items for all of `changes` but the size.
-void write_attributes(Transaction& transaction, InodeId id, const AttributeChanges& changes) {
+Task<> write_attributes(Transaction& transaction, InodeId id, const AttributeChanges& changes) {
   std::optional<uint16_t> permissions;
   if (changes.permissions) permissions = *changes.permissions & ALLPERMS;
   write_if_set(transaction, MINITX_INODE_FIELD(id, permissions), permissions);
@@ -155,11 +155,17 @@ void write_attributes(Transaction& transaction, InodeId id, const AttributeChang
   write_if_set(transaction, MINITX_INODE_FIELD(id, explicit_modification_time),
                changes.modification_time);
   if (changes.modification_time) {
-    transaction.write_uncached(MINITX_INODE_FIELD(id, write_time).get_address(),
-                               view_bytes(Timestamp{0}));
+    // `write_time` bounds the change time, and can be later than this transaction's time.
+    const Inode inode = co_await load_inode(transaction, id);
+    const Field field = MINITX_INODE_FIELD(id, write_time);
+    transaction.expect(field, view_bytes(inode.write_time));
+    transaction.write(field, view_bytes(Timestamp{0}));
+    update_change_time(transaction, id, inode.write_time);
+  } else if (!changes.size) {
+    // Otherwise the change of size has raised `write_time`.
+    update_change_time(transaction, id);
   }
-  // Otherwise the change of size has raised `write_time`, which bounds the change time.
-  if (!changes.size || changes.modification_time) update_change_time(transaction, id);
+  co_return kDone;
 }
 
 }  // namespace
@@ -339,7 +345,7 @@ Task<bool> change_attributes(Transaction& transaction, InodeUpdate update,
   } else {
     co_await expect_live_inode(transaction, id);
   }
-  write_attributes(transaction, id, changes);
+  co_await write_attributes(transaction, id, changes);
   if (!changes.size || changes.modification_time) {
     co_await commit_with_attributes(transaction, id, update.attributes);
     co_return true;

@@ -61,6 +61,12 @@ Task<bool> split_block(Transaction& transaction, InodeId directory, uint64_t has
   co_return true;
 }
 
+Task<> confirm_directory(Transaction& transaction, InodeId directory) {
+  co_await load_directory(transaction, directory);
+  co_await transaction.commit();
+  co_return kDone;
+}
+
 Task<bool> run_split(Volume& volume, InodeId directory, uint64_t hash,
                      std::optional<size_t> min_depth) {
   return run_transaction(volume, [=](Transaction& transaction) {
@@ -105,6 +111,11 @@ Task<> reserve_blocks(Volume& volume, InodeId directory, uint64_t entry_count) {
     co_return make_errno(EINVAL, "too many entries: entry_count={} limit={}", entry_count,
                          limit << kMaxDirectoryDepth);
   }
+  // The splits commit nothing if the cached index is large enough.
+  const auto stage = [=](Transaction& transaction) {
+    return confirm_directory(transaction, directory);
+  };
+  co_await run_transaction(volume, stage);
   size_t depth = 0;
   const std::function<Task<>(size_t)> make_task = [&](size_t index) {
     return discard_result(run_split(volume, directory, index, depth + 1));

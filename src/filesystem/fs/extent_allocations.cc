@@ -36,7 +36,8 @@ Task<ExtentAllocation> store_allocation(Transaction& transaction, InodeId id, ui
   Volume& volume = transaction.get_volume();
   const Inode inode = co_await load_external_file(transaction, id);
   const ExtentRoot root = get_extent_root(inode);
-  const ClientId client = co_await register_client(volume, id.get_node_id());
+  // The allocation would count as abandoned if a rollback undid the client's record.
+  const ClientId client = co_await register_client_durably(volume, id.get_node_id());
   // The record is on the inode's node, so that the publication has one participant.
   const Address address = co_await claim_state_record(transaction, id.get_node_id());
   const uint64_t max_count =
@@ -338,8 +339,10 @@ Task<uint64_t> FileSystem::free_abandoned_extents(PoolId pool, uint64_t client_i
   if (!has_ended) co_return make_errno(EBUSY, "client is running: client_id={:016x}", client_id);
   uint64_t freed_count = 0;
   for (const StoredAllocation& stored : allocations) {
-    const bool is_freed = co_await free_allocation(*volume_, stored);
-    if (is_freed) freed_count += stored.record.block_count;
+    const Result<bool> is_freed = co_await free_allocation(*volume_, stored).capture();
+    if (!is_freed.ok())
+      co_return freed_count > 0 ? make_partial_change_error(is_freed.error()) : is_freed.error();
+    if (*is_freed) freed_count += stored.record.block_count;
   }
   co_return freed_count << geometry.block_shift;
 }

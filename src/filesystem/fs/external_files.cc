@@ -88,7 +88,7 @@ Task<ExtentMap> FileSystem::map_extents(InodeId inode, uint64_t offset, uint64_t
 }
 
 Task<> FileSystem::free_extents(InodeId inode, uint64_t offset, uint64_t length) {
-  return run_until_complete(*volume_, [=](Transaction& transaction) {
+  return run_partial_changes(*volume_, [=](Transaction& transaction) {
     return punch_extents(transaction, inode, offset, length);
   });
 }

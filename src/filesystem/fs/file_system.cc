@@ -198,7 +198,7 @@ Task<> FileSystem::rename(InodeId old_directory, std::string old_name, InodeId n
 }
 
 Task<> FileSystem::set_attributes(InodeId inode, AttributeChanges changes) {
-  return run_until_complete(*volume_, [=](Transaction& transaction) {
+  return run_partial_changes(*volume_, [=](Transaction& transaction) {
     return change_attributes(transaction, {inode}, changes);
   });
 }
@@ -232,7 +232,7 @@ Task<> FileSystem::allocate_bytes(InodeId inode, uint64_t offset, uint64_t lengt
 }
 
 Task<> FileSystem::free_blocks(InodeId inode, uint64_t first_block, uint64_t block_count) {
-  return run_until_complete(*volume_, [=](Transaction& transaction) {
+  return run_partial_changes(*volume_, [=](Transaction& transaction) {
     return punch_hole(transaction, inode, {first_block, block_count});
   });
 }
@@ -262,7 +262,9 @@ Task<std::vector<InodeId>> FileSystem::wait_for_unpins(std::vector<InodeId> inod
 
 Task<> FileSystem::open_inode(InodeId inode) { return begin_open(*volume_, inode); }
 
-Task<> FileSystem::close_inode(InodeId inode) { return end_open(*volume_, inode); }
+Task<> FileSystem::close_inode(InodeId inode) {
+  return inode.is_external() ? end_external_open(*volume_, inode) : end_open(*volume_, inode);
+}
 
 Task<> FileSystem::set_lock(InodeId inode, FileLock lock) {
   return change_lock(*volume_, inode, lock);

@@ -66,7 +66,7 @@ Task<BitmapBits> FreeSpace::take(Table table, NodeId node_id, size_t count, Dead
   if (bits) co_return *bits;
   // Neither a hint nor a sample proves that a node is full.
   channel_.refresh_membership();
-  co_await groups_.load();
+  co_await groups_.load(deadline);
   const uint32_t node_count = channel_.get_node_count();
   const NodeId first_id = pool.substitute_id.value_or(node_id);
   for (uint32_t index = 0; index < (is_bound_to_node(table) ? 1 : node_count); ++index) {
@@ -231,10 +231,8 @@ Task<std::optional<BitmapBits>> FreeSpace::take_after_search(Pool& pool, size_t 
       pool.failed_search_number > earlier_search_count && pool.failed_unit_count <= count;
   if (is_exhaustive ? has_failed : check_if_full(pool)) co_return std::nullopt;
   if (is_exhaustive) ++pool.full_search_count;
-  // An error that is not captured would keep `guard` until the outermost task is destroyed.
-  const Result<bool> has_found = co_await search_bitmaps(pool, count, extent, deadline).capture();
-  if (!has_found.ok()) co_return has_found.error();
-  if (is_exhaustive && !*has_found) {
+  const bool has_found = co_await search_bitmaps(pool, count, extent, deadline);
+  if (is_exhaustive && !has_found) {
     pool.failed_search_number = pool.full_search_count;
     pool.failed_unit_count = count;
   }

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <numeric>
+#include <random>
 
 #include "base/data_map.h"
 #include "base/errors.h"
 #include "fs/errors.h"
+#include "fs/used_groups.h"
 #include "minitx/fs/parallel.h"
 
 namespace minitx::fs {
@@ -14,29 +16,30 @@ namespace {
 constexpr std::string_view kTableMagic = "fsgroups";
 constexpr size_t kMaxScannedNodeCount = 16;
 
-// The magic is followed by these, for ascending node ids, and then by zeros.
+// The magic is followed by these, for ascending node ids, and then by zeros. In a table with
+// claims, the runs cover kMaxNodeCount nodes, and a nonce and the runs of the claims follow.
 struct NodeRun {
   uint32_t extra_node_count : 12;
   uint32_t group_count : 20;
 };
 static_assert(sizeof(NodeRun) == 4 && kMaxNodeCount <= 1 << 12);
 
-// The result exceeds kGroupTableBytes if the counts need too many runs.
-Bytes encode_table(const std::vector<uint64_t>& counts) {
-  Bytes bytes(kTableMagic);
+bool has_nonzero_count(const std::vector<uint64_t>& counts) {
+  return std::ranges::any_of(counts, [](uint64_t count) { return count != 0; });
+}
+
+Bytes encode_runs(const std::vector<uint64_t>& counts) {
+  Bytes bytes;
   for (size_t first = 0, end = 0; first < counts.size(); first = end) {
     while (end < counts.size() && counts[end] == counts[first]) ++end;
     bytes += view_bytes(
         NodeRun{static_cast<uint32_t>(end - first - 1), static_cast<uint32_t>(counts[first])});
   }
-  bytes.resize(std::max<size_t>(bytes.size(), kGroupTableBytes));
   return bytes;
 }
 
-// Returns kMaxNodeCount counts, or none if `bytes` is not a table.
-std::vector<uint64_t> decode_table(ByteView bytes) {
-  if (!bytes.starts_with(kTableMagic)) return {};
-  bytes.remove_prefix(kTableMagic.size());
+// Returns kMaxNodeCount counts, and removes their runs from `bytes`.
+std::vector<uint64_t> decode_runs(ByteView& bytes) {
   std::vector<uint64_t> counts;
   for (; !bytes.empty() && counts.size() < kMaxNodeCount; bytes.remove_prefix(sizeof(NodeRun))) {
     const auto run = parse_bytes<NodeRun>(bytes);
@@ -44,6 +47,52 @@ std::vector<uint64_t> decode_table(ByteView bytes) {
   }
   counts.resize(kMaxNodeCount);
   return counts;
+}
+
+// The result exceeds kGroupTableBytes if the counts need too many runs.
+Bytes encode_table(GroupCounts counts) {
+  Bytes claims;
+  if (has_nonzero_count(counts.claimed)) {
+    // With the nonce, a compare also fails if the claims were removed and stored again.
+    std::random_device device;
+    claims = Bytes(view_bytes(std::uniform_int_distribution<uint64_t>()(device))) +
+             encode_runs(counts.claimed);
+  } else {
+    while (!counts.owned.empty() && counts.owned.back() == 0) counts.owned.pop_back();
+  }
+  Bytes bytes = Bytes(kTableMagic) + encode_runs(counts.owned) + claims;
+  bytes.resize(std::max<size_t>(bytes.size(), kGroupTableBytes));
+  return bytes;
+}
+
+// Returns zeros if `bytes` is not a table.
+GroupCounts decode_table(ByteView bytes) {
+  GroupCounts counts;
+  if (!bytes.starts_with(kTableMagic)) return counts;
+  bytes.remove_prefix(kTableMagic.size());
+  counts.owned = decode_runs(bytes);
+  bytes.remove_prefix(std::min(bytes.size(), sizeof(uint64_t)));
+  counts.claimed = decode_runs(bytes);
+  return counts;
+}
+
+// Returns whether `bytes` is the table of a format that has not finished.
+bool is_format_claim(ByteView bytes) {
+  const GroupCounts counts = decode_table(bytes);
+  return !has_nonzero_count(counts.owned) && has_nonzero_count(counts.claimed);
+}
+
+// Replaces the part of `bytes`, which start at `address`, that is in the table's range.
+void overlay_table(Address address, ByteView table, Bytes& bytes) {
+  const Address begin = std::max(address, kGroupTableAddress);
+  const Address end = std::min(address + bytes.size(), kGroupTableAddress + table.size());
+  if (begin < end) table.copy(&bytes[begin - address], end - begin, begin - kGroupTableAddress);
+}
+
+// No step of a format or an adoption may rely on a result that a rollback can undo.
+Task<TransactionResult> execute_durably(Channel& channel, const Minitransaction& items,
+                                        Deadline deadline) {
+  return channel.execute(items, deadline, Acknowledgment::kDurable);
 }
 
 // Reads the superblock's magic and the table's range.
@@ -65,7 +114,7 @@ Task<std::vector<DataRange>> list_group_data(Channel& channel, NodeId node_id, u
   const uint64_t end = (channel.get_group_count(node_id) + 1) * kGroupBytes;
   if (begin >= end) co_return std::vector<DataRange>();
   const Minitransaction items = make_data_map_read(node_id, end);
-  const TransactionResult result = co_await channel.execute(items, deadline);
+  const TransactionResult result = co_await execute_durably(channel, items, deadline);
   co_return list_data_ranges(result.reads[0], begin, end);
 }
 
@@ -78,8 +127,14 @@ Task<std::optional<uint64_t>> find_other_data(Channel& channel, NodeId node_id,
   const std::vector<DataRange> ranges = co_await list_group_data(
       channel, node_id, first_index, deadline.value_or(channel.make_deadline()));
   for (const DataRange& range : ranges) {
-    const Bytes bytes = co_await channel.read(make_address(node_id, range.offset), range.length,
-                                              deadline.value_or(channel.make_deadline()));
+    Minitransaction items;
+    items.read(node_id, range.offset, range.length);
+    TransactionResult result =
+        co_await execute_durably(channel, items, deadline.value_or(channel.make_deadline()));
+    Bytes& bytes = result.reads[0];
+    const uint64_t table_position = kGroupTableAddress - make_address(node_id, range.offset);
+    if (table_position < bytes.size() && is_format_claim(ByteView(bytes).substr(table_position)))
+      overlay_table(range.offset, Bytes(kGroupTableBytes, '\0'), bytes);
     const size_t position = bytes.find_first_not_of('\0');
     if (position == Bytes::npos) continue;
     if (!options.may_overwrite || !options.may_overwrite(bytes)) co_return range.offset + position;
@@ -100,55 +155,70 @@ Task<> check_node_is_erasable(Channel& channel, NodeId node_id, uint64_t first_i
                        node_id, *offset);
 }
 
-// Returns whether a header of format version 1 marks a unit, and is zero before its bitmaps.
-bool is_used_version_1_header(ByteView header) {
+// Returns whether a header can be that of a group in use. Format version 1 has only bitmaps there.
+bool may_be_used_header(ByteView header) {
   const size_t first_position = header.find_first_not_of('\0');
   return first_position != ByteView::npos && first_position >= kFirstBitmapOffset;
 }
 
-// Raises `count` to cover the last group of the node that a file system without a table uses.
-Task<> count_used_groups(Channel& channel, NodeId node_id, uint64_t& count) {
-  std::vector<DataRange> ranges =
+// Appends the node's groups that a file system without a table may use.
+Task<> list_candidate_groups(Channel& channel, NodeId node_id, std::vector<Address>& groups) {
+  const std::vector<DataRange> ranges =
       co_await list_group_data(channel, node_id, 0, channel.make_deadline());
-  for (uint64_t end_index = channel.get_group_count(node_id); end_index > count; --end_index) {
-    const Address group = get_group_address(node_id, end_index - 1);
-    while (!ranges.empty() && ranges.back().offset >= get_offset(group) + kGroupHeaderBytes)
-      ranges.pop_back();
-    if (ranges.empty() || ranges.back().get_end() <= get_offset(group)) continue;
+  for (const DataRange& range : ranges) {
+    if (range.offset % kGroupBytes != 0) continue;
+    const Address group = make_address(node_id, range.offset);
     const Bytes header = co_await channel.read(group, kGroupHeaderBytes, channel.make_deadline());
-    if (is_used_version_1_header(header)) count = end_index;
+    if (group == kSuperblockAddress || may_be_used_header(header)) groups.push_back(group);
   }
   co_return kDone;
+}
+
+// Returns the table for a file system that has none.
+Task<GroupCounts> count_used_groups(Channel& channel) {
+  channel.refresh_membership();
+  std::vector<Address> groups;
+  for (NodeId node_id = 0; node_id < channel.get_node_count(); ++node_id) {
+    co_await list_candidate_groups(channel, node_id, groups);
+  }
+  const Bytes bytes =
+      co_await channel.read(kSuperblockAddress, sizeof(Superblock), channel.make_deadline());
+  const auto superblock = parse_bytes<Superblock>(bytes);
+  GroupCounts counts;
+  counts.owned[0] = 1;
+  if (superblock.version == 1) {
+    const Geometry geometry(superblock.inodes_per_group);
+    co_await count_referenced_groups(channel, geometry, groups, counts.owned);
+    co_return counts;
+  }
+  // A later version lacks a table only after damage.
+  for (const Address group : groups)
+    counts.owned[get_node_id(group)] = get_offset(group) / kGroupBytes;
+  co_return counts;
 }
 
 }  // namespace
 
-Task<Bytes> GroupTable::prepare_format(const FormatOptions& options) {
-  Bytes table = encode_table(list_existing_counts());
-  if (table.size() > kGroupTableBytes) co_return make_table_overflow();
+Task<> GroupTable::format_groups(const FormatOptions& options, const Minitransaction& root_items) {
   const Minitransaction items = make_presence_reads();
-  const TransactionResult result = co_await channel_.execute(items, channel_.make_deadline());
-  if (result.reads[0] != view_bytes(kMagic)) co_await erase_other_data(result.reads[1], options);
-  co_return table;
+  while (true) {
+    const TransactionResult result =
+        co_await execute_durably(channel_, items, channel_.make_deadline());
+    if (result.reads[0] == view_bytes(kMagic)) co_return kDone;
+    co_await advance_full_adoption(result.reads[1], /*is_formatted=*/false, options, root_items);
+  }
 }
 
-Task<> GroupTable::load() {
-  const Deadline deadline = channel_.make_deadline();
+Task<> GroupTable::load(std::optional<Deadline> deadline) {
   Minitransaction items;
   items.read(0, kGroupTableAddress, kGroupTableBytes);
-  const TransactionResult result =
-      co_await channel_.execute(items, deadline, Acknowledgment::kDurable);
-  if (accept_table(result.reads[0])) co_return kDone;
-  channel_.refresh_membership();
-  std::vector<uint64_t> counts(channel_.get_node_count());
-  counts[0] = 1;
-  for (NodeId node_id = 0; node_id < counts.size(); ++node_id) {
-    co_await count_used_groups(channel_, node_id, counts[node_id]);
+  while (true) {
+    const TransactionResult result =
+        co_await execute_durably(channel_, items, deadline.value_or(channel_.make_deadline()));
+    if (accept_table(result.reads[0])) co_return kDone;
+    const GroupCounts counts = co_await count_used_groups(channel_);
+    co_await replace_table(result.reads[0], counts, channel_.make_deadline());
   }
-  const bool is_stored =
-      co_await replace_table(result.reads[0], std::move(counts), channel_.make_deadline());
-  if (!is_stored) co_await load();
-  co_return kDone;
 }
 
 uint64_t GroupTable::get_group_count(NodeId node_id) const {
@@ -183,18 +253,22 @@ bool GroupTable::has_new_groups(NodeId node_id) const {
 Task<> GroupTable::adopt_groups(NodeId node_id, Deadline deadline) {
   const uint64_t existing_count = channel_.get_group_count(node_id);
   const FormatOptions options;
-  co_await load();
+  co_await load(deadline);
   while (owned_counts_[node_id] < existing_count) {
     const Bytes expected = stored_bytes_;
-    std::vector<uint64_t> counts = owned_counts_;
+    GroupCounts counts = decode_table(expected);
     std::vector<DataRange> unused_ranges;
     const std::optional<uint64_t> offset = co_await find_other_data(
-        channel_, node_id, counts[node_id], options, unused_ranges, deadline);
-    counts[node_id] = std::min(existing_count, offset.value_or(UINT64_MAX) / kGroupBytes - 1);
+        channel_, node_id, counts.owned[node_id], options, unused_ranges, deadline);
+    const uint64_t count = std::min(existing_count, offset.value_or(UINT64_MAX) / kGroupBytes - 1);
+    const bool is_claimed = count <= std::max(counts.owned[node_id], counts.claimed[node_id]);
+    if (is_claimed) counts.owned[node_id] = count;
+    counts.claimed[node_id] = is_claimed ? 0 : count;
     // Even if nothing is adopted, the compare shows that the data is not another client's files.
-    const auto stored = co_await replace_table(expected, std::move(counts), deadline).capture();
+    const auto stored = co_await replace_table(expected, counts, deadline).capture();
     if (!stored.ok() && stored.error().number != ENOSPC) co_return stored.error();
-    if (!stored.ok() || *stored) break;
+    if (!stored.ok() || (*stored && is_claimed)) break;
+    if (!*stored) co_await load(deadline);
   }
   examined_counts_.resize(std::max<size_t>(examined_counts_.size(), node_id + 1));
   examined_counts_[node_id] = existing_count;
@@ -210,32 +284,57 @@ Task<> GroupTable::refresh_groups() {
 }
 
 Task<> GroupTable::adopt_all_groups(const FormatOptions& options) {
-  for (bool is_stored = false; !is_stored;) {
+  const Minitransaction no_items;
+  for (bool is_complete = false; !is_complete;) {
     co_await load();
-    const Bytes expected = stored_bytes_;
-    std::vector<uint64_t> counts = list_existing_counts();
-    counts.resize(kMaxNodeCount);
-    std::ranges::transform(counts, owned_counts_, counts.begin(),
-                           [](uint64_t left, uint64_t right) { return std::max(left, right); });
-    const bool is_erased = co_await erase_other_data(expected, options);
-    if (!is_erased) continue;
-    is_stored = co_await replace_table(expected, std::move(counts), channel_.make_deadline());
+    is_complete =
+        co_await advance_full_adoption(stored_bytes_, /*is_formatted=*/true, options, no_items);
   }
   co_return kDone;
 }
 
-std::vector<uint64_t> GroupTable::list_existing_counts() {
+Task<bool> GroupTable::advance_full_adoption(Bytes expected, bool is_formatted,
+                                             const FormatOptions& options,
+                                             const Minitransaction& final_items) {
+  const GroupCounts stored =
+      is_formatted || is_format_claim(expected) ? decode_table(expected) : GroupCounts();
+  GroupCounts claim = {.owned = stored.owned};
+  GroupCounts adopted = claim;
+  bool is_claimed = true;
   channel_.refresh_membership();
-  std::vector<uint64_t> counts;
-  for (NodeId node_id = 0; node_id < channel_.get_node_count(); ++node_id) {
-    counts.push_back(channel_.get_group_count(node_id));
+  std::vector<std::vector<DataRange>> ranges(channel_.get_node_count());
+  for (NodeId node_id = 0; node_id < ranges.size(); ++node_id) {
+    const uint64_t count = channel_.get_group_count(node_id);
+    if (count <= stored.owned[node_id]) continue;
+    claim.claimed[node_id] = adopted.owned[node_id] = count;
+    is_claimed &= count <= stored.claimed[node_id];
   }
-  return counts;
+  if (encode_table(adopted).size() > kGroupTableBytes) co_return make_table_overflow();
+  const std::function<Task<>(size_t)> make_task = [&](size_t node_id) {
+    return check_node_is_erasable(channel_, node_id, stored.owned[node_id], options,
+                                  ranges[node_id]);
+  };
+  const Result<> scanned =
+      co_await run_in_parallel(ranges.size(), kMaxScannedNodeCount, make_task).capture();
+  if (scanned.error().number == ENODEV && (is_formatted || has_nonzero_count(stored.claimed))) {
+    // This removes the claims, and shows that the data is not another client's files.
+    claim = {.owned = stored.owned};
+    const bool is_current = co_await replace_table(expected, claim, channel_.make_deadline());
+    if (!is_current) co_return false;
+  }
+  if (!scanned.ok()) co_return scanned.error();
+  if (!is_claimed) {
+    co_await replace_table(expected, claim, channel_.make_deadline());
+    co_return false;
+  }
+  const bool is_erased = co_await erase_ranges(expected, ranges);
+  if (!is_erased) co_return false;
+  co_return co_await replace_table(expected, adopted, channel_.make_deadline(), &final_items);
 }
 
 bool GroupTable::accept_table(const Bytes& bytes) {
-  std::vector<uint64_t> counts = decode_table(bytes);
-  if (counts.empty()) return false;
+  std::vector<uint64_t> counts = decode_table(bytes).owned;
+  if (!has_nonzero_count(counts)) return false;
   // Counts only grow, and concurrent operations can finish in any order.
   if (std::reduce(counts.begin(), counts.end()) >=
       std::reduce(owned_counts_.begin(), owned_counts_.end())) {
@@ -245,42 +344,32 @@ bool GroupTable::accept_table(const Bytes& bytes) {
   return true;
 }
 
-Task<bool> GroupTable::replace_table(Bytes expected, std::vector<uint64_t> counts,
-                                     Deadline deadline) {
-  while (!counts.empty() && counts.back() == 0) counts.pop_back();
-  const Bytes table = encode_table(counts);
+Task<bool> GroupTable::replace_table(Bytes expected, const GroupCounts& counts, Deadline deadline,
+                                     const Minitransaction* other_items) {
+  const bool is_empty = !has_nonzero_count(counts.owned) && !has_nonzero_count(counts.claimed);
+  const Bytes table = is_empty ? Bytes(kGroupTableBytes, '\0') : encode_table(counts);
   if (table.size() > kGroupTableBytes) co_return make_table_overflow();
   Minitransaction items;
+  if (other_items != nullptr) items = *other_items;
   items.compare(0, kGroupTableAddress, expected);
   if (table != expected) items.write(0, kGroupTableAddress, table);
-  const TransactionResult result =
-      co_await channel_.execute(items, deadline, Acknowledgment::kDurable);
-  if (result.committed) {
-    accept_table(table);
-  } else {
-    co_await load();
-  }
+  const TransactionResult result = co_await execute_durably(channel_, items, deadline);
+  if (result.committed) accept_table(table);
   co_return result.committed;
 }
 
-Task<bool> GroupTable::erase_other_data(Bytes expected, const FormatOptions& options) {
-  std::vector<std::vector<DataRange>> ranges(channel_.get_node_count());
-  const std::function<Task<>(size_t)> make_task = [&](size_t node_id) {
-    const uint64_t first_index = owned_counts_.empty() ? 0 : owned_counts_[node_id];
-    return check_node_is_erasable(channel_, node_id, first_index, options, ranges[node_id]);
-  };
-  co_await run_in_parallel(ranges.size(), kMaxScannedNodeCount, make_task);
+Task<bool> GroupTable::erase_ranges(const Bytes& expected,
+                                    const std::vector<std::vector<DataRange>>& ranges) {
   for (NodeId node_id = 0; node_id < ranges.size(); ++node_id) {
     for (const DataRange& range : ranges[node_id]) {
+      Bytes data(range.length, '\0');
+      // Before the format, a range can span the claim.
+      overlay_table(make_address(node_id, range.offset), expected, data);
       Minitransaction items;
-      items.compare(0, kGroupTableAddress, expected)
-          .write(node_id, range.offset, Bytes(range.length, '\0'));
-      const TransactionResult result = co_await channel_.execute(items, channel_.make_deadline());
+      items.compare(0, kGroupTableAddress, expected).write(node_id, range.offset, data);
+      const TransactionResult result =
+          co_await execute_durably(channel_, items, channel_.make_deadline());
       if (!result.committed) co_return false;
-      // Before the format, the table's range can itself hold data.
-      if (owned_counts_.empty() && node_id == 0 && range.get_end() > kGroupTableAddress) {
-        expected.assign(kGroupTableBytes, '\0');
-      }
     }
   }
   co_return true;
@@ -292,12 +381,14 @@ Status FileSystemExtent::check_no_overlap(NodeId node_id, uint64_t offset, uint6
     const TransactionResult result = client_.create_session()->execute(make_presence_reads());
     MINITX_RETURN_IF_ERROR(result.status);
     const bool exists = result.reads[0] == view_bytes(kMagic);
-    group_counts_ = exists ? decode_table(result.reads[1]) : std::vector<uint64_t>();
+    group_counts_ =
+        exists || is_format_claim(result.reads[1]) ? decode_table(result.reads[1]) : GroupCounts();
     // A file system without a table owns every group.
-    group_counts_->resize(kMaxNodeCount, exists ? kMaxNodeBytes / kGroupBytes : 0);
+    if (exists && !has_nonzero_count(group_counts_->owned))
+      group_counts_->owned.assign(kMaxNodeCount, kMaxNodeBytes / kGroupBytes);
   }
-  const uint64_t owned_end = ((*group_counts_)[node_id] + 1) * kGroupBytes;
-  if (std::max(offset, kGroupBytes) >= owned_end) return {};
+  const uint64_t count = std::max(group_counts_->owned[node_id], group_counts_->claimed[node_id]);
+  if (std::max(offset, kGroupBytes) >= (count + 1) * kGroupBytes) return {};
   return make_error(StatusCode::kFailedPrecondition,
                     "the range belongs to the cluster's file system: node_id={} offset={}; stay "
                     "below offset={}, or pass --overwrite",

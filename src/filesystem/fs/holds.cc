@@ -1,5 +1,6 @@
 #include "fs/holds.h"
 
+#include "fs/contents.h"
 #include "fs/directory.h"
 #include "fs/liveness.h"
 #include "fs/references.h"
@@ -62,6 +63,8 @@ Task<Hold> add_hold(Transaction& transaction, InodeId id, StateKind kind, Checke
 
 Task<Hold> hold_unreferenced_inode(Transaction& transaction, InodeId id) {
   transaction.omit_fence();
+  // The end of the migration from format version 1 relies on this hold.
+  transaction.require_durable_result();
   const Inode inode = co_await load_inode(transaction, id);
   transaction.expect(MINITX_INODE_FIELD(id, reference_count), view_bytes(inode.reference_count));
   if (!inode.is_unlinked() || inode.reference_count > 0) {
@@ -77,21 +80,23 @@ Task<Hold> hold_unreferenced_inode(Transaction& transaction, InodeId id) {
 }
 
 // If this fails, the hold is abandoned and a later repair releases it.
-Task<> release_hold(Volume& volume, Hold hold) {
-  const Result<> released = co_await release_reference(volume, hold.stored).capture();
+Task<> release_hold(Volume& volume, Hold hold, bool* has_existed = nullptr) {
+  const Result<> released = co_await release_reference(volume, hold.stored, has_existed).capture();
   if (released.ok()) co_return kDone;
   request_repair(volume);
   co_return released.error();
 }
 
 // Decrements one of the counts of an InodeUse.
-Task<> end_use(Volume& volume, InodeId inode, uint64_t InodeUse::*count, const char* description) {
+Task<> end_use(Volume& volume, InodeId inode, uint64_t InodeUse::*count, const char* description,
+               bool* has_released_hold = nullptr) {
   const auto use = volume.state.inode_uses.find(inode.generation);
   if (use == volume.state.inode_uses.end() || use->second.*count == 0) {
     co_return make_errno(EINVAL, "inode is not {}: number={}", description, inode.number);
   }
   if (--(use->second.*count) > 0) co_return kDone;
-  const Result<> updated = co_await update_holds(volume, inode.generation).capture();
+  const Result<> updated =
+      co_await update_holds(volume, inode.generation, has_released_hold).capture();
   if (updated.ok()) co_return kDone;
   // A hold that could not be replaced by a plain one would keep causing ETXTBSY.
   if (count == &InodeUse::execution_count || count == &InodeUse::writer_count)
@@ -111,8 +116,26 @@ Task<> ensure_hold(Volume& volume, InodeUse& use, StateKind kind, CheckedOpen* o
   co_return kDone;
 }
 
+// Releases one of several holds, in favor of the current hold of `kind`, or else the newest.
+// Returns false if all remain, until a repair.
+Task<bool> drop_surplus_hold(Volume& volume, InodeUse& use, StateKind kind) {
+  const auto kept = std::min(find_current_hold(volume.state, use, kind), use.holds.end() - 1);
+  const StoredReference replacement = kept->stored;
+  const StoredReference surplus = use.holds[kept == use.holds.begin() ? 1 : 0].stored;
+  const Result<bool> released =
+      co_await release_replaced_hold(volume, surplus, replacement).capture();
+  if (!released.ok() || !*released) request_repair(volume);
+  if (released.error().number == ETIMEDOUT || released.error().number == EINPROGRESS)
+    co_return false;
+  const Reference& dropped = (released.ok() && !*released ? replacement : surplus).reference;
+  std::erase_if(use.holds,
+                [&](const Hold& hold) { return hold.stored.reference.has_same_owner(dropped); });
+  co_return true;
+}
+
 // Like update_holds. If it adds a hold and `open` is not null, it also checks that open.
-Task<> update_holds_for_open(Volume& volume, uint64_t generation, CheckedOpen* open) {
+Task<> update_holds_for_open(Volume& volume, uint64_t generation, CheckedOpen* open,
+                             bool* has_released_hold = nullptr) {
   ClientState& state = volume.state;
   const KeyedMutex::Guard guard = co_await state.hold_mutex.acquire(generation);
   if (!state.inode_uses.contains(generation)) co_return kDone;
@@ -127,13 +150,15 @@ Task<> update_holds_for_open(Volume& volume, uint64_t generation, CheckedOpen* o
   }
   Error error = held.error();
   while (use.holds.size() > (use.needs_hold() ? 1 : 0)) {
-    // The current hold stays, or else the newest.
-    auto hold = use.holds.begin();
-    if (use.needs_hold() && hold == find_current_hold(state, use, kind)) ++hold;
-    Task<> release = release_hold(volume, std::move(*hold));
-    use.holds.erase(hold);
+    if (use.needs_hold()) {
+      // With a hold that it needs, the caller has no use for an error.
+      const bool has_fewer_holds = co_await drop_surplus_hold(volume, use, kind);
+      if (!has_fewer_holds && use.needs_hold()) break;
+      continue;
+    }
+    Task<> release = release_hold(volume, std::move(use.holds.front()), has_released_hold);
+    use.holds.erase(use.holds.begin());
     const Result<> released = co_await release.capture();
-    // With a hold that it needs, the caller has no use for this error.
     if (!released.ok() && !use.needs_hold()) error = released.error();
   }
   if (use.holds.empty()) state.held_generations.erase(generation);
@@ -190,8 +215,8 @@ void attach_hold(Volume& volume, InodeUse& use, Hold hold) {
   if (use.holds.back().epoch != volume.state.hold_epoch) request_repair(volume);
 }
 
-Task<> update_holds(Volume& volume, uint64_t generation) {
-  return update_holds_for_open(volume, generation, nullptr);
+Task<> update_holds(Volume& volume, uint64_t generation, bool* has_released_hold) {
+  return update_holds_for_open(volume, generation, nullptr, has_released_hold);
 }
 
 Task<> begin_open(Volume& volume, InodeId inode) { return count_open(volume, inode, nullptr); }
@@ -211,6 +236,24 @@ Task<Attributes> begin_checked_open(Volume& volume, InodeId inode, OpenOptions o
 
 Task<> end_open(Volume& volume, InodeId inode, OpenAccess access) {
   return end_use(volume, inode, get_open_count_member(access), "open");
+}
+
+Task<> end_external_open(Volume& volume, InodeId inode) {
+  const auto stage = [=](Transaction& transaction) {
+    transaction.omit_fence();
+    return read_attributes(transaction, inode);
+  };
+  const auto use = volume.state.inode_uses.find(inode.generation);
+  // The hold that the last close releases proves that the inode has existed until then. Any other
+  // close reads the inode while its own open still counts.
+  const bool is_nested = use != volume.state.inode_uses.end() && use->second.open_count > 1;
+  Result<Attributes> attributes = Attributes();
+  if (is_nested) attributes = co_await run_transaction(volume, stage).capture();
+  bool has_released_hold = false;
+  co_await end_use(volume, inode, &InodeUse::open_count, "open", &has_released_hold);
+  if (!is_nested && !has_released_hold) co_await run_transaction(volume, stage);
+  if (!attributes.ok()) co_return attributes.error();
+  co_return kDone;
 }
 
 Task<> end_pin(Volume& volume, InodeId inode) {

@@ -11,13 +11,17 @@ uint64_t InodeUse::*get_open_count_member(OpenAccess access);
 InodeUse& get_inode_use(Volume& volume, InodeId inode);
 // Adds a committed hold to its InodeUse.
 void attach_hold(Volume& volume, InodeUse& use, Hold hold);
-// Creates and releases holds, until the inode has the one that its InodeUse needs, or none.
-Task<> update_holds(Volume& volume, uint64_t generation);
+// Creates and releases holds, until the inode has the one that its InodeUse needs, or none. Sets
+// `has_released_hold`, unless that is null, if it needs none and one was still stored.
+Task<> update_holds(Volume& volume, uint64_t generation, bool* has_released_hold = nullptr);
 
 Task<> begin_open(Volume& volume, InodeId inode);
 // See MountInterface::open_inode.
 Task<Attributes> begin_checked_open(Volume& volume, InodeId inode, OpenOptions options);
 Task<> end_open(Volume& volume, InodeId inode, OpenAccess access = OpenAccess::kRead);
+// Like end_open, and fails with ESTALE if the inode was freed while it was open. Nothing else tells
+// that to an application that reads the extents of an external file.
+Task<> end_external_open(Volume& volume, InodeId inode);
 Task<> end_pin(Volume& volume, InodeId inode);
 
 // Keeps the hold that the removal of the last name of `inode` created, or frees the inode.

@@ -228,9 +228,10 @@ void update_write_time(Transaction& transaction, InodeId id) {
   (find_future_time(transaction, id) != 0 ? replace_times : raise_write_time)(transaction, id);
 }
 
-void update_change_time(Transaction& transaction, InodeId id) {
-  transaction.maximize(MINITX_INODE_FIELD(id, change_time).get_address(),
-                       std::max(transaction.get_time(), find_future_time(transaction, id)));
+void update_change_time(Transaction& transaction, InodeId id, Timestamp min_time) {
+  transaction.maximize(
+      MINITX_INODE_FIELD(id, change_time).get_address(),
+      std::max({transaction.get_time(), find_future_time(transaction, id), min_time}));
   count_update(transaction, id, kAttributeUpdateUnit, 0);
 }
 

@@ -62,8 +62,9 @@ void count_write(Transaction& transaction, InodeId id, int64_t count_change);
 void raise_write_time(Transaction& transaction, InodeId id);
 // Like raise_write_time, but replaces the times if the cached inode has one in the future.
 void update_write_time(Transaction& transaction, InodeId id);
-// Each other update of an inode calls this, whose items commute.
-void update_change_time(Transaction& transaction, InodeId id);
+// Each other update of an inode calls this, whose items commute. The change time becomes at least
+// `min_time`.
+void update_change_time(Transaction& transaction, InodeId id, Timestamp min_time = 0);
 // Adds Transaction::get_version_delta to Inode::data_version.
 void update_data_version(Transaction& transaction, InodeId id);
 // Expects the data version of `inode`, which comes from load_inode. Returns EAGAIN unless it is

@@ -211,8 +211,18 @@ Task<ClientId> register_client(Volume& volume, NodeId node_id) {
   if (state.id != ClientId()) co_return state.id;
   const ClientId id = co_await run_record_creation(volume, node_id);
   state.id = id;
+  if (volume.options.ack == Acknowledgment::kDurable) state.durable_id = id;
   start_heartbeats(volume, id);
   co_return id;
+}
+
+Task<ClientId> register_client_durably(Volume& volume, NodeId node_id) {
+  while (true) {
+    const ClientId id = co_await register_client(volume, node_id);
+    if (id == volume.state.durable_id) co_return id;
+    co_await raise_heartbeat_count(volume, id);
+    if (id == volume.state.id) volume.state.durable_id = id;
+  }
 }
 
 Task<ClientId> register_lock_client(Volume& volume, NodeId node_id) {

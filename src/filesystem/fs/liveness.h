@@ -14,6 +14,8 @@ namespace minitx::fs {
 // Returns this client's id. If it has none, creates its record on `node_id`. A rollback can undo
 // that before the client's first lock, which has the effect of an expiry.
 Task<ClientId> register_client(Volume& volume, NodeId node_id);
+// Like register_client, but no rollback undoes the record.
+Task<ClientId> register_client_durably(Volume& volume, NodeId node_id);
 // Like register_client, for a lock on `node_id`. If the client has no lock and the node of its
 // record is unavailable, its locks get a separate record on `node_id`, which expires independently.
 Task<ClientId> register_lock_client(Volume& volume, NodeId node_id);

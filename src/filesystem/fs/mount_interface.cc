@@ -39,6 +39,17 @@ Task<ReadResult> read_contents_and_attributes(Transaction& transaction, InodeId 
   co_return result;
 }
 
+// Like change_attributes. The next step then expects the data version that this one has left.
+Task<bool> change_attributes_in_steps(Transaction& transaction, InodeId id,
+                                      const AttributeChanges& changes, UpdateOptions& options,
+                                      Attributes* attributes) {
+  const InodeUpdate update = {id, &options, attributes};
+  const bool is_complete = co_await change_attributes(transaction, update, changes);
+  if (!is_complete && options.expected_data_version)
+    *options.expected_data_version += transaction.get_version_delta();
+  co_return is_complete;
+}
+
 Task<InodeId> read_entry(Transaction& transaction, Name name) {
   const Probe probe = co_await find_entry(transaction, name.directory, name.name);
   co_await transaction.commit();
@@ -107,10 +118,9 @@ Task<WriteResult> MountInterface::write(InodeId inode, uint64_t offset, Bytes da
 Task<Attributes> MountInterface::set_attributes(InodeId inode, AttributeChanges changes,
                                                 UpdateOptions options) const {
   return collect_attributes(
-      [=, volume = volume_, options = std::move(options)](Attributes* result) {
-        const InodeUpdate update = {inode, &options, result};
-        return run_until_complete(*volume, [update, &changes](Transaction& transaction) {
-          return change_attributes(transaction, update, changes);
+      [=, volume = volume_, options = std::move(options)](Attributes* result) mutable {
+        return run_partial_changes(*volume, [&, result](Transaction& transaction) {
+          return change_attributes_in_steps(transaction, inode, changes, options, result);
         });
       });
 }

@@ -132,7 +132,7 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
   Inode inode = make_inode(volume, type, options, transaction.get_time());
   inode.size = link_target.size();
   if (options.pool) {
-    co_await attach_pool(volume, *options.pool, inode);
+    co_await attach_pool(transaction, *options.pool, inode);
   } else if (type == S_IFDIR) {
     inode.parent = get_inode_address(name.directory);
     inode.name_version = probe.hash;

@@ -122,7 +122,8 @@ class BitmapSearch {
     for (size_t index = 0; index < range.count; ++index) {
       if (!is_selected[index]) addresses[index] = 0;
     }
-    const std::vector<SummaryHeader> headers = co_await read_summary_headers(volume_, addresses);
+    const std::vector<SummaryHeader> headers =
+        co_await read_summary_headers(volume_.channel, addresses);
     std::vector<Candidate> sections;
     for (size_t index = 0; index < range.count; ++index) {
       const uint64_t section_index = range.first_index + index;

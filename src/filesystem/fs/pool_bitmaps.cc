@@ -150,13 +150,13 @@ Task<std::vector<Address>> guess_page_addresses(Volume& volume, PageRange range)
   return collect_page_addresses(volume, range, BlockMap::Access::kPeek);
 }
 
-Task<std::vector<Bytes>> read_pages(Volume& volume, const std::vector<Address>& pages,
+Task<std::vector<Bytes>> read_pages(Channel& channel, const std::vector<Address>& pages,
                                     size_t length) {
   std::vector<Range> ranges;
   for (const Address page : pages) {
     if (page != 0) ranges.push_back({page, length});
   }
-  std::vector<Bytes> stored = co_await read_ranges(volume.channel, ranges);
+  std::vector<Bytes> stored = co_await read_ranges(channel, ranges);
   std::vector<Bytes> contents;
   contents.reserve(pages.size());
   auto next_stored = stored.begin();
@@ -165,9 +165,9 @@ Task<std::vector<Bytes>> read_pages(Volume& volume, const std::vector<Address>& 
   co_return contents;
 }
 
-Task<std::vector<SummaryHeader>> read_summary_headers(Volume& volume,
+Task<std::vector<SummaryHeader>> read_summary_headers(Channel& channel,
                                                       const std::vector<Address>& pages) {
-  const std::vector<Bytes> contents = co_await read_pages(volume, pages, sizeof(SummaryHeader));
+  const std::vector<Bytes> contents = co_await read_pages(channel, pages, sizeof(SummaryHeader));
   std::vector<SummaryHeader> headers;
   headers.reserve(contents.size());
   for (const Bytes& bytes : contents) {

@@ -38,10 +38,10 @@ Task<std::vector<Address>> read_page_addresses(Volume& volume, PageRange range);
 Task<std::vector<Address>> guess_page_addresses(Volume& volume, PageRange range);
 // Returns the first `length` bytes of each of `pages`, and none for those that are not stored. The
 // result is not a snapshot.
-Task<std::vector<Bytes>> read_pages(Volume& volume, const std::vector<Address>& pages,
+Task<std::vector<Bytes>> read_pages(Channel& channel, const std::vector<Address>& pages,
                                     size_t length);
 // Returns zeros for the summaries that are not stored.
-Task<std::vector<SummaryHeader>> read_summary_headers(Volume& volume,
+Task<std::vector<SummaryHeader>> read_summary_headers(Channel& channel,
                                                       const std::vector<Address>& pages);
 
 struct StoredPage {

@@ -18,11 +18,12 @@ Pool make_pool(std::string name, const Attributes& attributes) {
           .name = std::move(name),
           .size = geometry.get_size(),
           .block_bytes = geometry.get_block_bytes(),
-          .is_closed = (attributes.mode & ALLPERMS) != kOpenPoolPermissions};
+          .is_closed = (attributes.mode & ALLPERMS) == kClosedPoolPermissions,
+          .is_closing = (attributes.mode & ALLPERMS) == kClosingPoolPermissions};
 }
 
 Task<InodeId> read_pool_directory(Volume& volume) {
-  const Superblock superblock = co_await read_superblock(volume.channel);
+  const Superblock superblock = co_await read_superblock(volume.durable_channel);
   co_return superblock.pool_directory;
 }
 
@@ -66,6 +67,7 @@ Task<> check_pool_is_empty(FileSystem& file_system, const Pool& pool) {
 
 // Clears the tags of the first summaries of `range`, and returns their number.
 Task<uint64_t> close_summaries(Transaction& transaction, PageRange range) {
+  transaction.require_durable_result();
   const std::vector<Address> addresses = co_await load_page_addresses(transaction, range);
   for (const Address address : addresses) {
     if (address == 0) continue;
@@ -75,21 +77,40 @@ Task<uint64_t> close_summaries(Transaction& transaction, PageRange range) {
   co_return addresses.size();
 }
 
-// Afterwards the used counts can only decrease.
-Task<> close_pool(FileSystem& file_system, const Pool& pool) {
-  const AttributeChanges changes = {.permissions = kClosedPoolPermissions};
-  co_await file_system.set_attributes(pool.id.inode, changes);
+// Sets the permissions that stand for a state of the pool, unless it is closed.
+Task<> store_pool_state(Transaction& transaction, PoolId pool, uint16_t permissions) {
+  transaction.require_durable_result();
+  const Inode inode = co_await load_pool(transaction, pool);
+  const Field field = MINITX_INODE_FIELD(pool.inode, permissions);
+  transaction.expect(field, view_bytes(inode.permissions));
+  if (inode.permissions != kClosedPoolPermissions) {
+    transaction.write(field, view_bytes(permissions));
+    update_change_time(transaction, pool.inode);
+  }
+  co_await transaction.commit();
+  co_return kDone;
+}
+
+Task<> change_pool_state(Volume& volume, PoolId pool, uint16_t permissions) {
+  return run_transaction(volume, [=](Transaction& transaction) {
+    return store_pool_state(transaction, pool, permissions);
+  });
+}
+
+// Afterwards the used counts can only decrease. Each step is durable, because the removal does not
+// compare them. Precondition: the pool is closing or closed.
+Task<> close_pool(Volume& volume, const Pool& pool) {
   PageRange range = {pool.id, 0,
                      make_pool_geometry(pool.size, pool.block_bytes).get_section_count()};
   while (range.count > 0) {
     const auto stage = [=](Transaction& transaction) {
       return close_summaries(transaction, range);
     };
-    const uint64_t closed_count = co_await run_transaction(file_system.get_volume(), stage);
+    const uint64_t closed_count = co_await run_transaction(volume, stage);
     range.first_index += closed_count;
     range.count -= closed_count;
   }
-  co_return kDone;
+  co_return co_await change_pool_state(volume, pool.id, kClosedPoolPermissions);
 }
 
 Task<UnlinkedInode> unlink_pool(Transaction& transaction, InodeId directory, const Pool& pool) {
@@ -99,6 +120,27 @@ Task<UnlinkedInode> unlink_pool(Transaction& transaction, InodeId directory, con
   const Name name = {directory, pool.name};
   const RemovalCheck check;
   co_return co_await remove_name(transaction, name, /*expects_directory=*/false, check);
+}
+
+// Precondition: as for close_pool.
+Task<> close_and_unlink_pool(FileSystem& file_system, InodeId directory, const Pool& pool) {
+  co_await close_pool(file_system.get_volume(), pool);
+  co_await check_pool_is_empty(file_system, pool);
+  const auto stage = [&](Transaction& transaction) {
+    return unlink_pool(transaction, directory, pool);
+  };
+  co_await run_removal(file_system.get_volume(), stage);
+  co_return kDone;
+}
+
+// Returns the geometry, and expects that the pool exists.
+Task<PoolGeometry> load_pool_geometry(Transaction& transaction, PoolId pool) {
+  const Inode inode = co_await load_pool(transaction, pool);
+  const PoolGeometry geometry = get_pool_geometry(inode);
+  if (pool.inode.get_type() != kPoolType || geometry.block_shift == 0) {
+    co_return make_errno(EINVAL, "not a pool: number={}", pool.inode.number);
+  }
+  co_return geometry;
 }
 
 }  // namespace
@@ -141,21 +183,16 @@ Task<std::vector<Pool>> read_pools(Volume& volume) {
 }
 
 Task<PoolGeometry> find_pool_geometry(Volume& volume, PoolId pool) {
-  const auto stage = [=](Transaction& transaction) { return load_pool(transaction, pool); };
-  const Inode inode = co_await run_transaction(volume, stage);
-  const PoolGeometry geometry = get_pool_geometry(inode);
-  if (pool.inode.get_type() != kPoolType || geometry.block_shift == 0) {
-    co_return make_errno(EINVAL, "not a pool: number={}", pool.inode.number);
-  }
-  co_return geometry;
+  return run_transaction(
+      volume, [=](Transaction& transaction) { return load_pool_geometry(transaction, pool); });
 }
 
-Task<> attach_pool(Volume& volume, PoolId pool, Inode& inode) {
+Task<> attach_pool(Transaction& transaction, PoolId pool, Inode& inode) {
   const uint32_t type = make_inode_id(0, inode.generation).get_type();
   if (type != S_IFREG) {
     co_return make_errno(EINVAL, "only a regular file can be in a pool: type={:#o}", type);
   }
-  const PoolGeometry geometry = co_await find_pool_geometry(volume, pool);
+  const PoolGeometry geometry = co_await load_pool_geometry(transaction, pool);
   inode.generation |= InodeId::kExternalFileType;
   inode.pointers = std::bit_cast<decltype(inode.pointers)>(ExtentRoot{pool, geometry});
   co_return kDone;
@@ -190,7 +227,9 @@ Task<PoolUsage> FileSystem::get_pool_usage(PoolId pool) {
   const PoolGeometry geometry = co_await find_pool_geometry(*volume_, pool);
   const PageRange range = {pool, 0, geometry.get_section_count()};
   const std::vector<Address> addresses = co_await read_page_addresses(*volume_, range);
-  const std::vector<SummaryHeader> headers = co_await read_summary_headers(*volume_, addresses);
+  // remove_pool must not rely on a release of blocks that a rollback can undo.
+  const std::vector<SummaryHeader> headers =
+      co_await read_summary_headers(volume_->durable_channel, addresses);
   // This also shows that the summaries were still the pool's.
   const Attributes attributes = co_await get_attributes(pool.inode);
   PoolUsage usage = {.bitmap_bytes = attributes.block_count * kBlockBytes};
@@ -204,12 +243,10 @@ Task<> FileSystem::remove_pool(std::string name) {
   const Pool pool = co_await look_up_pool(*volume_, directory, name);
   // Closing is final, so a pool that is visibly in use stays open.
   co_await check_pool_is_empty(*this, pool);
-  co_await close_pool(*this, pool);
-  co_await check_pool_is_empty(*this, pool);
-  const auto stage = [&](Transaction& transaction) {
-    return unlink_pool(transaction, directory, pool);
-  };
-  co_await run_removal(*volume_, stage);
+  co_await change_pool_state(*volume_, pool.id, kClosingPoolPermissions);
+  const Result<> removed = co_await close_and_unlink_pool(*this, directory, pool).capture();
+  if (removed.error().number == ETIMEDOUT) co_return make_partial_change_error(removed.error());
+  if (!removed.ok()) co_return removed.error();
   co_return kDone;
 }
 

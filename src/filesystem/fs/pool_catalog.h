@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "fs/pool_format.h"
-#include "fs/volume.h"
+#include "fs/transaction.h"
 
 namespace minitx::fs {
 
@@ -12,9 +12,8 @@ namespace minitx::fs {
 Task<std::vector<Pool>> read_pools(Volume& volume);
 // Reads the pool only if it is not cached.
 Task<PoolGeometry> find_pool_geometry(Volume& volume, PoolId pool);
-// Turns a new regular file into an empty external one. Does not validate that `pool` still exists,
-// which would add the node of its inode to every creation.
-Task<> attach_pool(Volume& volume, PoolId pool, Inode& inode);
+// Turns a new regular file into an empty external one, and expects that `pool` exists.
+Task<> attach_pool(Transaction& transaction, PoolId pool, Inode& inode);
 
 std::optional<Error> check_pool_size(uint64_t size, uint64_t block_bytes);
 // Precondition: check_pool_size accepts the arguments.

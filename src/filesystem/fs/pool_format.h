@@ -20,8 +20,10 @@ namespace minitx::fs {
 
 // No operation on file contents accepts this type, so only the pool's code changes its pages.
 inline constexpr uint32_t kPoolType = S_IFBLK;
-// Inode::permissions of a pool. A closed pool gets no further page, and never opens again.
+// Inode::permissions of a pool. A closing pool gets no further page, and never opens again. It is
+// closed once the tags of all its summaries are cleared.
 inline constexpr uint16_t kOpenPoolPermissions = 0600;
+inline constexpr uint16_t kClosingPoolPermissions = 0500;
 inline constexpr uint16_t kClosedPoolPermissions = 0400;
 
 inline constexpr uint64_t kMaxBitmapsPerSection = 510;

@@ -64,8 +64,9 @@ Task<> remove_locks(Transaction& transaction, const Reference& owner, InodeId id
   co_return co_await store_locks(transaction, id, inode, locks, std::move(kept), added);
 }
 
-// Returns whether the reference is gone.
-Task<bool> remove_reference(Transaction& transaction, const StoredReference& stored) {
+// Returns whether the reference is gone. See release_reference for `has_existed`.
+Task<bool> remove_reference(Transaction& transaction, const StoredReference& stored,
+                            bool* has_existed = nullptr) {
   transaction.omit_fence();
   bool is_removed = true;
   const Reference current = co_await load_reference(transaction, stored.address);
@@ -80,7 +81,20 @@ Task<bool> remove_reference(Transaction& transaction, const StoredReference& sto
     }
   }
   co_await transaction.commit();
+  if (has_existed != nullptr && current.has_same_owner(stored.reference)) *has_existed = true;
   co_return is_removed;
+}
+
+Task<bool> remove_replaced_hold(Transaction& transaction, const StoredReference& hold,
+                                const StoredReference& replacement) {
+  transaction.omit_fence();
+  // A rollback would restore a hold that this client has abandoned, without its replacement.
+  transaction.require_durable_result();
+  const Reference current = co_await load_reference(transaction, replacement.address);
+  if (current.has_same_owner(replacement.reference))
+    co_return co_await remove_reference(transaction, hold);
+  co_await transaction.commit();
+  co_return false;
 }
 
 // Returns the addresses of the `locks` that are not in their subsequence `kept`.
@@ -268,9 +282,17 @@ Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode) 
   co_return true;
 }
 
-Task<> release_reference(Volume& volume, StoredReference stored) {
-  return run_until_complete(
-      volume, [stored](Transaction& transaction) { return remove_reference(transaction, stored); });
+Task<> release_reference(Volume& volume, StoredReference stored, bool* has_existed) {
+  return run_until_complete(volume, [=](Transaction& transaction) {
+    return remove_reference(transaction, stored, has_existed);
+  });
+}
+
+Task<bool> release_replaced_hold(Volume& volume, StoredReference hold,
+                                 StoredReference replacement) {
+  return run_transaction(volume, [=](Transaction& transaction) {
+    return remove_replaced_hold(transaction, hold, replacement);
+  });
 }
 
 }  // namespace minitx::fs

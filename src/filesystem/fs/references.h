@@ -41,7 +41,10 @@ Task<> store_locks(Transaction& transaction, InodeId id, const Inode& inode,
 Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode);
 
 // Removes a hold, or all locks of one owner, unless that has happened. Frees the inode if it has no
-// name and no other reference.
-Task<> release_reference(Volume& volume, StoredReference stored);
+// name and no other reference. Sets `has_existed`, unless that is null, if it finds the reference.
+Task<> release_reference(Volume& volume, StoredReference stored, bool* has_existed = nullptr);
+// Like release_reference, but durable, and only while `replacement`, another hold on the inode,
+// exists. Returns false if it does not, for example after a rollback.
+Task<bool> release_replaced_hold(Volume& volume, StoredReference hold, StoredReference replacement);
 
 }  // namespace minitx::fs

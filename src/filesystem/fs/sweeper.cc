@@ -133,8 +133,7 @@ Task<> finish_migration(Volume& volume) {
   Minitransaction items;
   items.write(0, kSuperblockAddress + offsetof(Superblock, has_version_1_inodes),
               view_bytes(uint64_t{0}));
-  // This session has freed the inodes, so the write depends on that.
-  co_await volume.channel.execute(items, volume.channel.make_deadline(), Acknowledgment::kDurable);
+  co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
   co_return kDone;
 }
 

@@ -30,6 +30,18 @@ Task<> refresh_object(Volume& volume, Address object, Bytes cached) {
   co_return kDone;
 }
 
+// Returns once the client knows the group of `address`, which exists.
+Task<> wait_for_membership(Channel& channel, Address address, Deadline deadline) {
+  constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+  while (true) {
+    // A read outside the known nodes makes the client ask a manager.
+    const Result<Bytes> result = co_await channel.read(address, 1, deadline).capture();
+    if (channel.contains(address)) co_return kDone;
+    if (result.error().number == ETIMEDOUT) co_return result.error();
+    co_await channel.sleep_for(kRetryDelay);
+  }
+}
+
 Minitransaction take_spare_items(Volume& volume) {
   if (volume.spare_items.empty()) return {};
   Minitransaction items = std::move(volume.spare_items.back());
@@ -333,19 +345,24 @@ Task<> Transaction::confirm_error(Error error) {
   if (error.number == EINPROGRESS && volume_.state.is_registered()) request_repair(volume_);
   const bool is_derived = error.number != ERESTART && error.number != ETIMEDOUT &&
                           error.number != EINPROGRESS && error.number != EINTR;
-  if (is_derived && unknown_address_ != 0) {
-    // The cluster may have grown. A read outside the known nodes makes the client find out.
-    (void)co_await volume_.channel.read(unknown_address_, 1, deadline_).capture();
-    if (volume_.channel.contains(unknown_address_)) co_return make_restart();
+  if (!is_derived) co_return error;
+  if (confirmed_guard_count_ != guards_.size()) {
+    keep_only_compares();
+    // Without these, the attempt after a failed confirmation would always have stale bytes for
+    // them.
+    if (!history_.deferred_compares.empty()) co_await append_deferred_compares();
+    if (is_fence_missing()) co_await append_fence_compare();
+    const TransactionResult result = co_await volume_.channel.execute(items_, deadline_, ack_);
+    if (!result.committed) co_return co_await handle_failure(result);
   }
-  if (!is_derived || confirmed_guard_count_ == guards_.size()) co_return error;
-  keep_only_compares();
-  // Without these, the attempt after a failed confirmation would always have stale bytes for them.
-  if (!history_.deferred_compares.empty()) co_await append_deferred_compares();
-  if (is_fence_missing()) co_await append_fence_compare();
-  const TransactionResult result = co_await volume_.channel.execute(items_, deadline_, ack_);
-  if (result.committed) co_return error;
-  co_return co_await handle_failure(result);
+  if (unknown_address_ == 0) co_return error;
+  // The cluster may have grown. The group table is current even if the client's membership is not.
+  if (!volume_.channel.contains(unknown_address_)) {
+    co_await volume_.groups.load(deadline_);
+    if (!volume_.groups.owns_group(unknown_address_)) co_return error;
+    co_await wait_for_membership(volume_.channel, unknown_address_, deadline_);
+  }
+  co_return make_restart();
 }
 
 void Transaction::apply_modifications(Address object, const TransactionResult& result,

@@ -240,4 +240,14 @@ Task<> run_until_complete(Volume& volume, Stage stage) {
   co_return kDone;
 }
 
+// Like run_until_complete, for a change whose parts the application can observe.
+template <typename Stage>
+Task<> run_partial_changes(Volume& volume, Stage stage) {
+  const bool is_complete = co_await run_transaction(volume, stage);
+  if (is_complete) co_return kDone;
+  const Result<> rest = co_await run_until_complete(volume, stage).capture();
+  if (!rest.ok()) co_return make_partial_change_error(rest.error());
+  co_return kDone;
+}
+
 }  // namespace minitx::fs

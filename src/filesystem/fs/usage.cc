@@ -74,7 +74,7 @@ Task<> count_node_units(Volume& volume, NodeId node_id, uint64_t max_group_count
     }
   }
   for (TableUsage& table : usage.tables)
-    table.free_count = table.free_count * group_count / sampled_count;
+    table.free_count = table.free_count * group_count / std::max<uint64_t>(sampled_count, 1);
   usage.is_available = true;
   co_return kDone;
 }
@@ -87,8 +87,7 @@ Task<std::vector<NodeUsage>> read_node_usage(Volume& volume, uint64_t max_group_
   std::vector<NodeId> node_ids;
   for (NodeId node_id = 0; node_id < nodes.size(); ++node_id) {
     const uint64_t group_count = volume.groups.get_group_count(node_id);
-    nodes[node_id].is_available = group_count == 0;
-    if (group_count > 0) node_ids.push_back(node_id);
+    node_ids.push_back(node_id);
     for (const Table table : kTables) {
       nodes[node_id].tables[static_cast<size_t>(table)].unit_count =
           group_count * volume.geometry[table].unit_count;

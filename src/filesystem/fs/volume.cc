@@ -14,7 +14,6 @@ Task<> format_volume(Volume& volume, FormatOptions options) {
     co_return make_errno(EINVAL, "inodes_per_group={} is not a multiple of 64 from 64 to 8192",
                          options.inodes_per_group);
   }
-  const Bytes group_table = co_await volume.groups.prepare_format(options);
   // The root is the first inode of the group, and its directory block is the first block.
   const Geometry geometry(options.inodes_per_group);
   const Address root_address = kSuperblockAddress + geometry[Table::kInodes].table_offset;
@@ -30,13 +29,11 @@ Task<> format_volume(Volume& volume, FormatOptions options) {
   Minitransaction items;
   items.compare(0, kSuperblockAddress, view_bytes(blank))
       .write(0, kSuperblockAddress, view_bytes(superblock))
-      .write(0, kGroupTableAddress, group_table)
       .write(0, root_bits.word_address, view_bytes(root_bits.mask))
       .write(0, block_bits.word_address, view_bytes(block_bits.mask))
       .write(0, root.pointers[0], get_zero_block())
       .write(0, root_address, view_bytes(root));
-  co_await volume.channel.execute(items, volume.channel.make_deadline());
-  co_return co_await volume.channel.sync();
+  co_return co_await volume.groups.format_groups(options, items);
 }
 
 // Has no effect if another client raises the version first.

@@ -166,24 +166,40 @@ Task<std::vector<Address>> store_blocks(Transaction& transaction, NodeId node_id
   co_return blocks;
 }
 
+// Returns the address of `count` cells for the record that replaces `old`, and frees its others.
+// Changes nothing if it fails.
+Task<Address> replace_cells(Transaction& transaction, NodeId node_id, const StoredRecord& old,
+                            size_t count) {
+  const size_t old_count = old.address != 0 ? old.record.get_cell_count() : 0;
+  const size_t kept_count = count <= old_count ? count : 0;
+  Address address = old.address;
+  if (kept_count == 0) address = co_await transaction.claim(Table::kCells, node_id, count);
+  if (kept_count < old_count) {
+    transaction.release(Table::kCells, old.address + kept_count * kCellBytes,
+                        old_count - kept_count);
+  }
+  co_return address;
+}
+
 // Replaces `old` with the nonempty string `bytes`, and returns the address of the record. A shorter
 // string needs no free space, because a string in blocks stays there.
 Task<Address> store_record(Transaction& transaction, NodeId node_id, const StoredXattrs& old,
                            ByteView bytes) {
   XattrRecord record = {transaction.get_volume().random(), bytes.size()};
+  Address address = 0;
   if (bytes.size() <= kMaxInlineXattrBytes && old.stored.record.blocks.empty()) {
     record.inline_bytes = bytes;
-  } else {
+    const Result<Address> cells =
+        co_await replace_cells(transaction, node_id, old.stored, record.get_cell_count()).capture();
+    // Without enough adjacent cells, the string goes to a block, whose record takes one cell.
+    if (!cells.ok() && (cells.error().number != ENOSPC || record.get_cell_count() == 1))
+      co_return cells.error();
+    if (cells.ok()) address = *cells;
+  }
+  if (address == 0) {
+    record.inline_bytes.clear();
     record.blocks = co_await store_blocks(transaction, node_id, old, bytes);
-  }
-  Address address = old.stored.address;
-  const size_t old_count = address != 0 ? old.stored.record.get_cell_count() : 0;
-  const size_t kept_count = record.get_cell_count() <= old_count ? record.get_cell_count() : 0;
-  if (kept_count < old_count) {
-    transaction.release(Table::kCells, address + kept_count * kCellBytes, old_count - kept_count);
-  }
-  if (kept_count == 0) {
-    address = co_await transaction.claim(Table::kCells, node_id, record.get_cell_count());
+    address = co_await replace_cells(transaction, node_id, old.stored, record.get_cell_count());
   }
   Bytes encoded = encode_xattr_record(record);
   transaction.write_uncached(address, encoded);

@@ -68,12 +68,15 @@ Status list_pools(const PoolOptions& options, fs::FileSystem& file_system) {
                             run_task(file_system, file_system.get_pool_usage(pool.id)));
     text += fmt::format(kRow, format_bytes(pool.size), format_size(pool.block_bytes),
                         format_bytes(usage.used_bytes), format_bytes(usage.bitmap_bytes), pool.name,
-                        pool.is_closed ? " (closed)" : "");
+                        pool.is_closed    ? " (closed)"
+                        : pool.is_closing ? " (closing)"
+                                          : "");
     json.push_back({{"name", pool.name},
                     {"size_bytes", pool.size},
                     {"block_bytes", pool.block_bytes},
                     {"used_bytes", usage.used_bytes},
                     {"bitmap_bytes", usage.bitmap_bytes},
+                    {"closing", pool.is_closing},
                     {"closed", pool.is_closed}});
   }
   return options.prints_json ? write_json({{"pools", json}}) : write_output(text);

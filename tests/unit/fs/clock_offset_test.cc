@@ -157,5 +157,22 @@ TEST_F(ClockOffsetTest, TheWraparoundOfTheUpdateCountChangesTheTimesAndKeepsTheE
   expect_consistent();
 }
 
+TEST_F(ClockOffsetTest, ADelayedChangeOfTheModificationTimeDoesNotLowerTheChangeTime) {
+  Process& process = start_process();
+  run_task(process->get_attributes(file_));
+  process.client.pause();
+  std::optional<Result<>> result;
+  start_task(process->set_attributes(file_, {.modification_time = 5}),
+             [&](Result<> value) { result = std::move(value); });
+  run_task(fs_->write(file_, 0, "data"));
+  const Attributes before = run_task(fs_->get_attributes(file_));
+  process.client.resume();
+  cluster_.run_until_idle();
+  ASSERT_TRUE(result && result->ok());
+  const Attributes after = run_task(fs_->get_attributes(file_));
+  EXPECT_EQ(after.modification_time, 5);
+  EXPECT_GT(after.change_time, before.change_time);
+}
+
 }  // namespace
 }  // namespace minitx::fs

@@ -32,7 +32,7 @@ class MemoryCluster::MemorySession : public Session {
   explicit MemorySession(MemoryCluster& cluster)
       : cluster_(cluster), acknowledged_epoch_(cluster.failure_epoch_) {}
 
-  TransactionId execute_async(const Minitransaction& transaction, const ExecuteOptions&,
+  TransactionId execute_async(const Minitransaction& transaction, const ExecuteOptions& options,
                               ResultCallback callback) override {
     const TransactionId id = ++transaction_count_;
     schedule_event([=, this] {
@@ -54,6 +54,8 @@ class MemoryCluster::MemorySession : public Session {
         result.status = {StatusCode::kAborted, "injected"};
       } else {
         result = cluster_.execute_now(transaction);
+        if (cluster_.saves_durable_results && options.ack == Acknowledgment::kDurable)
+          cluster_.save_state();
       }
       if (cluster_.draw(cluster_.unknown_outcome_probability)) {
         outcomes_[id] =

@@ -38,6 +38,8 @@ class MemoryCluster : public Client {
   void save_state() { saved_nodes_ = nodes_; }
   void roll_back();
 
+  // Each durable result implies save_state.
+  bool saves_durable_results = false;
   // The probabilities that a minitransaction fails with kAborted, or with kOutcomeUnknown.
   double abort_probability = 0;
   double unknown_outcome_probability = 0;

@@ -171,6 +171,7 @@ TEST_F(PoolFaultTest, AKillAfterAnyUpdateLeaksNothing) {
 }
 
 TEST_F(PoolFaultTest, AnInterruptedRemovalOfAPoolCanBeRepeated) {
+  uint64_t closing_count = 0;
   uint64_t closed_count = 0;
   bool is_complete = false;
   for (uint64_t update_count = 0; !is_complete; ++update_count) {
@@ -186,10 +187,12 @@ TEST_F(PoolFaultTest, AnInterruptedRemovalOfAPoolCanBeRepeated) {
     expect_consistent();
     const Result<Pool> found = fs_->wait(fs_->find_pool("other"));
     if (!found.ok()) continue;
+    closing_count += found->is_closing ? 1 : 0;
     closed_count += found->is_closed ? 1 : 0;
     run_task(fs_->remove_pool("other"));
   }
-  EXPECT_EQ(closed_count, 4);
+  EXPECT_EQ(closing_count, 4);
+  EXPECT_EQ(closed_count, 1);
   EXPECT_EQ(expect_consistent().block_count, 2);
 }
 
@@ -318,6 +321,47 @@ TEST_F(PoolCheckTest, DamagedNode) {
   EXPECT_EQ(check([](auto& node) { ++node.version; }), expected);
   EXPECT_EQ(check([](auto& node) { std::swap(node.entries[1], node.entries[2]); }), expected);
   EXPECT_TRUE(check([&](auto& node) { node.entries = {child}; }).contains(kSharedSpace));
+}
+
+TEST_F(PoolFaultTest, EachCloseReportsThatAnExpiryHasFreedTheFile) {
+  run_task(write_extents(*fs_, file_, 0, kBlock));
+  Process& reader = start_process();
+  for (int index = 0; index < 3; ++index) run_task(reader->open_inode(file_));
+  run_task(fs_->unlink(root_, "file"));
+  EXPECT_EQ(get_errno(reader->close_inode(file_)), 0);
+  pause_until_expired(reader);
+  ASSERT_EQ(get_used_block_count(), 0);
+  EXPECT_EQ(get_errno(reader->close_inode(file_)), ESTALE);
+  EXPECT_EQ(get_errno(reader->close_inode(file_)), ESTALE);
+  EXPECT_EQ(get_errno(reader->close_inode(file_)), EINVAL);
+}
+
+TEST_F(PoolFaultTest, APoolThatIsReportedAsClosedAllocatesNothing) {
+  uint64_t closed_count = 0;
+  bool is_complete = false;
+  for (uint64_t update_count = 0; !is_complete; ++update_count) {
+    const std::string name = "pool" + std::to_string(update_count);
+    const InodeId file =
+        create_external_file(name, run_task(fs_->create_pool(name, kBytesPerBitmap, kBlock)));
+    run_task(fs_->cancel_extent(run_task(fs_->allocate_extent(file, 1))));
+    is_complete = run_until_killed(
+        update_count, [&](FileSystem& file_system) { return file_system.remove_pool(name); });
+    const Result<Pool> found = fs_->wait(fs_->find_pool(name));
+    if (!found.ok() || !found->is_closed) continue;
+    ++closed_count;
+    EXPECT_EQ(get_errno(fs_->allocate_extent(file, 1)), ESTALE) << update_count;
+  }
+  EXPECT_GT(closed_count, 0);
+}
+
+TEST_F(PoolFaultTest, ACachedPoolOrDirectoryIsValidated) {
+  const InodeId directory = create_directory(root_, "directory");
+  run_task(fs_->reserve_entries(directory, 100));
+  Process& process = start_process();
+  run_task(process->remove_pool("disks"));
+  run_task(process->remove_directory(root_, "directory"));
+  EXPECT_EQ(get_errno(fs_->create(root_, "other", {.pool = pool_.id})), ESTALE);
+  EXPECT_EQ(get_errno(fs_->reserve_entries(directory, 100)), ESTALE);
 }
 
 }  // namespace

@@ -195,5 +195,18 @@ TEST_F(XattrTest, TheCheckReportsDamage) {
   EXPECT_THAT(run_check().problem_counts, ElementsAre(std::pair(ProblemKind::kLeakedSpace, 1)));
 }
 
+TEST_F(XattrTest, AValueNeedsNoAdjacentCells) {
+  // Marks every second cell of the inode's node as used.
+  const TableLayout& layout = fs_->get_volume().geometry[Table::kCells];
+  const Bytes bits(layout.unit_count / 8, '\x55');
+  for (const Address group : {get_group_address(0, 0), get_group_address(0, 1)})
+    cluster_.execute_now(Minitransaction().write(0, group + layout.bitmap_offset, bits, bits));
+  Process& process = start_process();
+  for (const size_t length : {1, 400, 10}) {
+    EXPECT_EQ(get_errno(process->set_xattr(file_, "user.a", Bytes(length, 'x'))), 0);
+    EXPECT_EQ(run_task(fs_->get_xattr(file_, "user.a")), Bytes(length, 'x'));
+  }
+}
+
 }  // namespace
 }  // namespace minitx::fs

@@ -1,0 +1,67 @@
+// The errors of operations that fail between two of their minitransactions.
+#include "fs/volume.h"
+#include "pool_fixture.h"
+
+namespace minitx::fs {
+namespace {
+
+class PartialChangeTest : public PoolFixture {
+ protected:
+  // More than one minitransaction frees.
+  static constexpr uint64_t kBlockCount = 5 * 2048;
+
+  InodeId create_large_file() {
+    const InodeId file = create_file(root_, "large");
+    for (uint64_t index = 0; index < kBlockCount; index += 2048)
+      run_task(fs_->allocate_blocks(file, index, 2048));
+    return file;
+  }
+
+  // All nodes stop after the first update of `process_`.
+  void expect_partial_change(Task<> task) {
+    bool has_updated = false;
+    process_.client.on_execute = [&](const Minitransaction& items, const auto&) {
+      if (has_updated) cluster_.stopped_node_ids = {0, 1, 2};
+      has_updated |=
+          std::ranges::count(items.get_items(), ItemKind::kWrite, &Minitransaction::Item::kind) > 0;
+    };
+    const Error error = fs_->wait(std::move(task)).error();
+    process_.client.on_execute = {};
+    cluster_.stopped_node_ids.clear();
+    EXPECT_EQ(error.number, EIO);
+    EXPECT_THAT(error.message, testing::HasSubstr("only a part of the change has committed"));
+    expect_consistent();
+  }
+
+  // No sweeper's update precedes the operation.
+  Process& process_ = start_process(
+      {.timeout = std::chrono::milliseconds(500), .client_timeout = std::chrono::hours(1)});
+};
+
+TEST_F(PartialChangeTest, Truncation) {
+  const InodeId file = create_large_file();
+  expect_partial_change(process_->truncate(file, 0));
+  EXPECT_LT(run_task(fs_->get_attributes(file)).size, kBlockCount * kBlockBytes);
+}
+
+TEST_F(PartialChangeTest, FreeBlocks) {
+  expect_partial_change(process_->free_blocks(create_large_file(), 0, kBlockCount));
+}
+
+TEST_F(PartialChangeTest, FreeExtents) {
+  write_fragments(file_, 300);
+  expect_partial_change(process_->free_extents(file_, 0, 600 * kPoolBlockBytes));
+}
+
+TEST_F(PartialChangeTest, RemovalOfAPool) { expect_partial_change(process_->remove_pool("disks")); }
+
+TEST_F(PartialChangeTest, AConditionalTruncationDoesNotConflictWithItsOwnSteps) {
+  const InodeId file = create_large_file();
+  const UpdateOptions options = {.expected_data_version =
+                                     run_task(fs_->get_attributes(file)).data_version};
+  EXPECT_EQ(get_errno(start_mount().set_attributes(file, {.size = 0}, options)), 0);
+  EXPECT_EQ(run_task(fs_->get_attributes(file)).size, 0);
+}
+
+}  // namespace
+}  // namespace minitx::fs
