@@ -238,6 +238,10 @@ SAFETY_RULE_TEST_F(JournalClusterTest, OldJournalIsDamage, SafetyRule::kJournalD
 SAFETY_RULE_TEST_F(JournalClusterTest, ElectionObtainsTheHeldBatches,
                    SafetyRule::kJournalRevocation) {
   start_journaled_cluster();
+  // A heartbeat makes the proxy forward its batches, so the last update directly follows one.
+  add_update();
+  wait_until(
+      [&] { return get_follower().get_status().last_lsn == get_primary().get_status().last_lsn; });
   isolate_primary_from_lagging_follower();
   add_update();
   // Unlike a kill, this leaves the stream open.

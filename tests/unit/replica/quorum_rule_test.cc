@@ -153,18 +153,21 @@ TEST_F(QuorumRuleTest, StalledPrimaryWithoutASuccessorCausesNoLoopOfElections) {
 
 TEST_F(QuorumRuleTest, ReplacementIsRetriedWhileAVoterJoinsANewPrimary) {
   start_cluster(3, 1, /*manager_count=*/3);
-  get_replica(0).kill();
-  increment_counter();
-  start_machine(get_replica(0));
-  wait_until_healthy();
   bool has_seen_catch_up = false;
-  const WorldTime end_time = world_.get_time() + 2 * manager_options_.failback_delay;
-  wait_until([&] {
-    const std::vector<ReplicaStatus> replicas = get_node_status().replicas;
-    has_seen_catch_up |= replicas[2].is_catching_up;
-    EXPECT_NE(check_replacement(0, replicas, 1).code(), StatusCode::kFailedPrecondition);
-    return world_.get_time() >= end_time;
-  });
+  // In some failbacks, replica 2 has the new primary's log before its next report.
+  for (int round = 0; round < 5 && !has_seen_catch_up; ++round) {
+    get_replica(0).kill();
+    increment_counter();
+    start_machine(get_replica(0));
+    wait_until_healthy();
+    const WorldTime end_time = world_.get_time() + 2 * manager_options_.failback_delay;
+    wait_until([&] {
+      const std::vector<ReplicaStatus> replicas = get_node_status().replicas;
+      has_seen_catch_up |= replicas[2].is_catching_up;
+      EXPECT_NE(check_replacement(0, replicas, 1).code(), StatusCode::kFailedPrecondition);
+      return world_.get_time() >= end_time;
+    });
+  }
   EXPECT_TRUE(has_seen_catch_up);
   EXPECT_TRUE(execute_request(make_replacement(1)).ok());
 }
