@@ -12,6 +12,7 @@ import pytest
 from known_bugs import expect_known_bug
 from local_cluster import MINITX, REPOSITORY, run_minitx, run_program, wait_until
 from loopback_hosts import reserve_hosts
+from mounts import pause_process, requires_fuse, start_script
 from test_local_users import run_as_other_user, write_as_other_user
 from test_root_commands import create_service_link
 
@@ -230,3 +231,98 @@ def test_package_keeps_an_existing_group_and_the_modes_of_its_directories(tmp_pa
     attributes = (tmp_path / "etc/minitx").stat()
     assert (attributes.st_uid, attributes.st_mode & 0o777) == (0, 0o750)
     assert (tmp_path / "var/lib/minitx").stat().st_gid == 990
+
+
+def redirect_data_directory(cluster, name, target):
+    text = cluster.cluster_file.read_text()
+    assert f'"{name}"' in text
+    cluster.cluster_file.write_text(text.replace(f'"{name}"', f'"{target}"'))
+    os.chown(cluster.cluster_file, USER_ID, USER_ID)
+
+
+@pytest.mark.parametrize("name", ["manager-0", "node-0-0"])
+def test_no_command_of_root_creates_a_file_where_the_cluster_file_points(cluster, tmp_path, name):
+    initialize_cluster(cluster)
+    private = tmp_path / "private"
+    private.mkdir(mode=0o700)
+    redirect_data_directory(cluster, name, private / "new" / name)
+    for arguments in [
+        ["format"], ["up"], ["up", "--format"], ["down"], ["down", "--kill"], ["config"],
+        ["manager"] if name == "manager-0" else ["node", "--node", 0],
+    ]:
+        cluster.run(*arguments, check=False)
+        assert not list(private.iterdir()), arguments
+
+
+@pytest.mark.parametrize("parent_name", ["private", "cluster-0"])
+def test_down_signals_no_other_program(cluster, tmp_path, parent_name):
+    script = """
+        import fcntl, sys
+        file = open(sys.argv[1], "w")
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        print(input("locked\\n"))
+    """
+    initialize_cluster(cluster)
+    (tmp_path / "private").mkdir(mode=0o700)
+    redirect_data_directory(cluster, "node-0-0", tmp_path / parent_name / "service")
+    with start_script(script, tmp_path / parent_name / "service.lock") as holder:
+        assert holder.stdout.readline() == "locked\n"
+        assert "stopped 0" in cluster.run("down").stdout
+        assert holder.communicate("running\n", timeout=60)[0] == "running\n"
+
+
+def test_a_cluster_file_of_another_user_stops_no_server_of_root(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    copy = shutil.copy(cluster.cluster_file, cluster.directory / "copy.toml")
+    os.chown(copy, USER_ID, USER_ID)
+    assert f"user_id={USER_ID}" in run_minitx("down", "--cluster", copy, check=False).stderr
+    cluster.run("status", "--check")
+
+
+def test_root_creates_no_temporary_file_through_a_link_of_another_user(cluster, tmp_path):
+    cluster.start(*SHAPE)
+    cluster.run("fs", "format")
+    (tmp_path / "private").mkdir()
+    os.utime(tmp_path / "private", ns=(0, 0))
+    create_service_link(tmp_path / "link", tmp_path / "private")
+    result = cluster.run("fs", "check", "--temporary-directory", tmp_path / "link", check=False)
+    assert "does not belong to root" in result.stderr
+    assert (tmp_path / "private").stat().st_mtime_ns == 0
+
+
+def test_another_user_cannot_block_an_edit_of_the_cluster_file(cluster):
+    cluster.start(*SHAPE)
+    old_paths = set(cluster.directory.iterdir())
+    program = f"""
+for path in ["{cluster.directory}", "{cluster.cluster_file}"]:
+    fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_SH)
+print("ready")
+sys.stdin.read()
+"""
+    with run_as_other_user(program) as holder:
+        assert holder.stdout.readline() == "ready\n"
+        cluster.run("enlarge", "--size", "32MiB")
+    assert "32MiB" in cluster.cluster_file.read_text()
+    assert set(cluster.directory.iterdir()) == old_paths
+
+
+@requires_fuse
+def test_root_mounts_on_the_directory_that_it_has_checked(cluster, tmp_path):
+    cluster.start(*SHAPE)
+    mount_point, private = tmp_path / "mount", tmp_path / "private"
+    moved = tmp_path / "mount.original"
+    for directory in [mount_point, private]:
+        directory.mkdir()
+    command = [MINITX, "fs", "mount", "--cluster", cluster.cluster_file, mount_point]
+    with contextlib.ExitStack() as stack:
+        with pause_process(cluster.get_primary(0)["pid"]):
+            mount = stack.enter_context(subprocess.Popen(command))
+            stack.callback(mount.terminate)
+            # The command has checked its mount point once it has an event loop.
+            wait_until(lambda: "eventpoll" in run_program(
+                "find", f"/proc/{mount.pid}/fd", "-ignore_readdir_race", "-printf", "%l"
+            ), "the start of the client")
+            create_service_link(mount_point, private)
+        wait_until(lambda: os.path.ismount(moved) or os.path.ismount(private), "the mount")
+        assert not os.path.ismount(private)
+    assert mount.returncode == 0 and moved.is_dir() and not os.path.ismount(moved)

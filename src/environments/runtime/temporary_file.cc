@@ -1,10 +1,12 @@
 #include "runtime/temporary_file.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstdlib>
+#include <random>
 
 #include "config/files.h"
 
@@ -15,10 +17,17 @@ std::string get_default_temporary_directory() {
   return directory != nullptr && *directory != '\0' ? directory : "/var/tmp";
 }
 
+std::string make_temporary_name() {
+  std::random_device device;
+  return fmt::format("minitx-{:08x}{:08x}", device(), device());
+}
+
 StatusOr<TemporaryFile> TemporaryFile::create(const std::string& directory) {
-  std::string path = directory + "/minitx-XXXXXX";
-  FileDescriptor descriptor(::mkostemp(path.data(), O_CLOEXEC));
-  if (!descriptor.is_open() || ::unlink(path.c_str()) != 0) {
+  const std::string name = make_temporary_name();
+  const FileDescriptor parent(open_path(directory, O_PATH | O_DIRECTORY));
+  FileDescriptor descriptor(
+      parent.is_open() ? open_path(name, O_RDWR | O_CREAT | O_EXCL, 0600, parent.get()) : -1);
+  if (!descriptor.is_open() || ::unlinkat(parent.get(), name.c_str(), 0) != 0) {
     return make_system_error("create a temporary file in", directory);
   }
   return TemporaryFile(std::move(descriptor), directory);

@@ -12,6 +12,8 @@ namespace minitx {
 
 // Returns $TMPDIR, or /var/tmp, which unlike /tmp is rarely in memory.
 std::string get_default_temporary_directory();
+// Returns a name that no other process can predict.
+std::string make_temporary_name();
 
 // The methods block.
 class TemporaryFile {

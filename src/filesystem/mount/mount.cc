@@ -64,7 +64,8 @@ Status serve_until_stopped(Client& client, const SessionData& data, fuse_session
   return status;
 }
 
-Status mount_and_serve(Client& client, SessionData data, const MountOptions& options) {
+Status mount_and_serve(Client& client, SessionData data, const FileDescriptor& directory,
+                       const MountOptions& options) {
   const fuse_lowlevel_ops operations = make_operations();
   std::string program = "minitx";
   std::string mount_options = "-ofsname=minitx,subtype=minitx,default_permissions,noatime";
@@ -76,23 +77,23 @@ Status mount_and_serve(Client& client, SessionData data, const MountOptions& opt
   fuse_opt_free_args(&arguments);
   if (!session) return {StatusCode::kIoError, "cannot create a FUSE session"};
   install_stop_handlers();
-  if (fuse_session_mount(session.get(), options.mount_point.c_str()) != 0) {
+  if (fuse_session_mount(session.get(), get_mount_target(directory).c_str()) != 0) {
     return make_error(StatusCode::kIoError, "cannot mount: mount_point={}", options.mount_point);
   }
-  const std::optional<dev_t> device_number = find_device_number(options.mount_point);
+  const std::optional<dev_t> device_number = find_device_number(directory);
   Status status =
       data.kernel.attach_session(*session, {options.mount_point, device_number.value_or(0)});
   if (!add_init_flags(*session)) {
     status = {StatusCode::kIoError, "cannot set the I/O functions of the FUSE session"};
   }
   if (status.ok()) {
-    const Watchdog watchdog(options.mount_point);
+    const Watchdog watchdog(options.mount_point, device_number);
     install_core_dump_handlers(fuse_session_fd(session.get()));
     spdlog::info("mounted: mount_point={}", options.mount_point);
     status = serve_until_stopped(client, data, *session);
   }
-  // libfuse unmounts by path. After a lazy unmount, another file system can be there.
-  if (find_device_number(options.mount_point) == device_number) fuse_session_unmount(session.get());
+  // libfuse unmounts the topmost mount. After a lazy unmount, that can be another file system.
+  if (find_device_number(directory) == device_number) fuse_session_unmount(session.get());
   if (has_running_tasks(data)) {
     // The library cannot be destroyed during an operation. Other clients will expire this one.
     spdlog::warn("exiting while operations wait for a node: mount_point={}", options.mount_point);
@@ -104,9 +105,7 @@ Status mount_and_serve(Client& client, SessionData data, const MountOptions& opt
 
 }  // namespace
 
-Status run_mount(Client& client, MountOptions options) {
-  // After the mount, "." would still name the covered directory.
-  options.mount_point = resolve_path(options.mount_point);
+Status run_mount(Client& client, const FileDescriptor& directory, MountOptions options) {
   MINITX_ASSIGN_OR_RETURN(
       const auto file_system,
       make_status_or(fs::FileSystem::open(client, {.ack = Acknowledgment::kDurable,
@@ -124,7 +123,9 @@ Status run_mount(Client& client, MountOptions options) {
   SystemClock clock(*file_system);
   FuseKernel kernel(client);
   Server server(*file_system, options, kernel, clock, root);
-  return mount_and_serve(client, {server, kernel}, options);
+  // After the mount, "." would still name the covered directory.
+  options.mount_point = resolve_path(directory);
+  return mount_and_serve(client, {server, kernel}, directory, options);
 }
 
 }  // namespace minitx::mount

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "minitx/client.h"
 
 namespace minitx::mount {
@@ -26,7 +27,8 @@ struct MountOptions {
 };
 
 // Formats the cluster if it is empty, and serves until the file system is unmounted or the process
-// gets SIGINT, SIGTERM or SIGHUP. `client` must have no background thread.
-Status run_mount(Client& client, MountOptions options);
+// gets SIGINT, SIGTERM or SIGHUP. `client` must have no background thread. `directory` is the
+// result of prepare_mount_point.
+Status run_mount(Client& client, const FileDescriptor& directory, MountOptions options);
 
 }  // namespace minitx::mount

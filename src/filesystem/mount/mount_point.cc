@@ -1,12 +1,14 @@
 #include "mount/mount_point.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <mntent.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -17,14 +19,19 @@
 #include <memory>
 
 #include "base/errors.h"
+#include "config/files.h"
 
 namespace minitx::mount {
 namespace {
 
-bool is_disconnected(const std::string& path) {
+bool is_disconnection_error(int error_number) {
+  return error_number == ENOTCONN || error_number == ECONNABORTED;
+}
+
+bool is_disconnected(const FileDescriptor& directory) {
   // Unlike stat, statfs never answers from the kernel's cache.
   struct statfs values = {};
-  return statfs(path.c_str(), &values) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+  return fstatfs(directory.get(), &values) != 0 && is_disconnection_error(errno);
 }
 
 // Returns the type of the topmost mount at `resolved_path`, or "".
@@ -37,8 +44,9 @@ std::string find_mount_type(const std::string& resolved_path) {
   return type;
 }
 
-bool detach_mount(std::string resolved_path) {
-  if (umount2(resolved_path.c_str(), MNT_DETACH) == 0) return true;
+bool detach_mount(const FileDescriptor& root) {
+  if (geteuid() == 0) return umount2(get_descriptor_path(root.get()).c_str(), MNT_DETACH) == 0;
+  std::string resolved_path = resolve_path(root);
   std::string program = "fusermount3";
   std::string options = "-uz";
   const std::array<char*, 4> arguments = {program.data(), options.data(), resolved_path.data()};
@@ -51,19 +59,31 @@ bool detach_mount(std::string resolved_path) {
 
 }  // namespace
 
-std::string resolve_path(const std::string& path) {
-  const int descriptor = open(path.c_str(), O_PATH | O_CLOEXEC);
+std::string resolve_path(const FileDescriptor& file) {
   std::error_code error;
-  std::string resolved_path =
-      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), error);
-  close(descriptor);
-  return resolved_path;
+  return std::filesystem::read_symlink(get_descriptor_path(file.get()), error);
 }
 
-Status prepare_mount_point(const std::string& path) {
-  while (is_disconnected(path)) {
-    const std::string resolved_path = resolve_path(path);
-    if (find_mount_type(resolved_path) != "fuse.minitx" || !detach_mount(resolved_path)) {
+std::string get_mount_target(const FileDescriptor& directory) {
+  // For any other user, libfuse passes the path to fusermount3, which makes its own checks.
+  return geteuid() == 0 ? get_descriptor_path(directory.get()) : resolve_path(directory);
+}
+
+StatusOr<FileDescriptor> prepare_mount_point(const std::string& path) {
+  while (true) {
+    FileDescriptor directory(open_path(path, O_PATH | O_DIRECTORY));
+    if (!directory.is_open() && errno == ELOOP) return make_system_error("mount on", path);
+    if (!directory.is_open() && !is_disconnection_error(errno)) {
+      return make_error(StatusCode::kInvalidArgument, "cannot use mount_point={}: {}", path,
+                        std::strerror(errno));
+    }
+    const bool has_minitx_mount = find_mount_type(resolve_path(directory)) == "fuse.minitx";
+    if (directory.is_open() && !is_disconnected(directory)) {
+      if (!has_minitx_mount) return directory;
+      return make_error(StatusCode::kFailedPrecondition,
+                        "mount_point={} already has a minitx mount whose process is running", path);
+    }
+    if (!has_minitx_mount || !detach_mount(directory)) {
       return make_error(StatusCode::kIoError,
                         "mount_point={} is in a FUSE mount whose process has ended; unmount that "
                         "with `fusermount3 -uz`",
@@ -71,20 +91,21 @@ Status prepare_mount_point(const std::string& path) {
     }
     spdlog::info("detached the mount of a process that has ended: mount_point={}", path);
   }
-  if (find_mount_type(resolve_path(path)) == "fuse.minitx") {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "mount_point={} already has a minitx mount whose process is running", path);
-  }
-  std::error_code error;
-  if (std::filesystem::is_directory(path, error)) return {};
-  return make_error(StatusCode::kInvalidArgument, "cannot use mount_point={}: {}", path,
-                    error ? error.message() : std::strerror(ENOTDIR));
 }
 
-std::optional<dev_t> find_device_number(const std::string& path) {
-  struct statx values = {};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &values) != 0) return std::nullopt;
-  return makedev(values.stx_dev_major, values.stx_dev_minor);
+std::optional<dev_t> find_device_number(const FileDescriptor& directory) {
+  // Unlike ".", the parent of a root directory is the topmost mount on that directory.
+  const open_how options = {.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT};
+  while (true) {
+    const FileDescriptor root(
+        static_cast<int>(syscall(SYS_openat2, directory.get(), "..", &options, sizeof(options))));
+    // Each concurrent rename on the host can cause this error.
+    if (!root.is_open() && errno == EAGAIN) continue;
+    struct statx values = {};
+    if (statx(root.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &values) != 0)
+      return std::nullopt;
+    return makedev(values.stx_dev_major, values.stx_dev_minor);
+  }
 }
 
 }  // namespace minitx::mount

@@ -11,14 +11,12 @@
 #include <csignal>
 
 #include "base/file_descriptor.h"
-#include "mount/mount_point.h"
 
 namespace minitx::mount {
 namespace {
 
 // The result is not open on an error.
-FileDescriptor open_abort_file(const std::string& mount_point) {
-  const std::optional<dev_t> device_number = find_device_number(mount_point);
+FileDescriptor open_abort_file(std::optional<dev_t> device_number) {
   if (!device_number) return {};
   const std::string name = fmt::format("{}/abort", minor(*device_number));
   FileDescriptor file(open(("/sys/fs/fuse/connections/" + name).c_str(), O_WRONLY | O_CLOEXEC));
@@ -52,8 +50,8 @@ FileDescriptor open_abort_file(const std::string& mount_point) {
 
 }  // namespace
 
-Watchdog::Watchdog(const std::string& mount_point) {
-  const FileDescriptor abort_file = open_abort_file(mount_point);
+Watchdog::Watchdog(const std::string& mount_point, std::optional<dev_t> device_number) {
+  const FileDescriptor abort_file = open_abort_file(device_number);
   const pid_t parent_id = getpid();
   if (abort_file.is_open()) process_id_ = fork();
   if (process_id_ == 0) abort_after_parent_exit(parent_id, abort_file.get());

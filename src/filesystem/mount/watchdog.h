@@ -8,6 +8,7 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <string>
 
 namespace minitx::mount {
@@ -16,7 +17,7 @@ class Watchdog {
  public:
   // Call on the main thread, after the mount. Logs a warning and does nothing if the fusectl file
   // system is not accessible.
-  explicit Watchdog(const std::string& mount_point);
+  Watchdog(const std::string& mount_point, std::optional<dev_t> device_number);
   Watchdog(const Watchdog&) = delete;
   Watchdog& operator=(const Watchdog&) = delete;
   ~Watchdog();

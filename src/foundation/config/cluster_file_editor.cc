@@ -2,17 +2,14 @@
 // the position of each value, so only the text of the values that change is replaced.
 #include <absl/functional/function_ref.h>
 #include <absl/strings/str_replace.h>
-#include <fcntl.h>
-#include <sys/file.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
 #include <map>
-#include <thread>
 
 #include "base/errors.h"
-#include "base/file_descriptor.h"
 #include "config/cluster_file.h"
+#include "config/edit_lock.h"
 #include "config/files.h"
 #include "config/text.h"
 #include "config/toml_text.h"
@@ -21,20 +18,9 @@
 namespace minitx {
 namespace {
 
-// Excludes concurrent edits. The lock is on the directory, because replace_file changes the inode.
 Status edit_file(const std::string& file,
                  absl::FunctionRef<StatusOr<std::string>(const std::string&)> edit_text) {
-  constexpr std::chrono::seconds kLockTimeout(10);
-  const std::string directory = get_parent_directory(file);
-  const FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock.is_open()) return make_system_error("open", directory);
-  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
-  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK || std::chrono::steady_clock::now() >= deadline) {
-      return make_system_error("lock", directory);
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
+  MINITX_ASSIGN_OR_RETURN(const std::unique_ptr<EditLock> lock, EditLock::acquire(file));
   MINITX_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
   MINITX_ASSIGN_OR_RETURN(const std::string new_text, edit_text(text));
   return replace_file(file, new_text);

@@ -6,6 +6,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <climits>
 #include <optional>
@@ -23,6 +24,30 @@ auto close_on_exit(int descriptor) {
     if (descriptor >= 0) close(descriptor);
     errno = error;
   });
+}
+
+// The list only grows. It needs no mutex, which a fork could leave locked.
+struct OwnerRequirement {
+  std::filesystem::path path;
+  uid_t user_id = 0;
+  const OwnerRequirement* next = nullptr;
+};
+std::atomic<const OwnerRequirement*> first_requirement = nullptr;
+
+// Returns `descriptor`, which `path` has opened, or closes it if it has the wrong owner.
+int check_required_owner(const std::filesystem::path& path, int descriptor) {
+  if (descriptor < 0) return descriptor;
+  for (const OwnerRequirement* entry = first_requirement; entry != nullptr; entry = entry->next) {
+    struct stat attributes {};
+    if (entry->path != path ||
+        (fstat(descriptor, &attributes) == 0 && attributes.st_uid == entry->user_id)) {
+      continue;
+    }
+    close(descriptor);
+    errno = EACCES;
+    return -1;
+  }
+  return descriptor;
 }
 
 struct SymbolicLink {
@@ -55,7 +80,9 @@ int resolve_path(int directory, const std::filesystem::path& path, PathOperation
     const auto open_directory = [](int parent, const char* name, int link_flags) {
       return openat(parent, name, O_PATH | O_DIRECTORY | O_CLOEXEC | link_flags);
     };
-    const int parent = resolve_path(directory, path.parent_path(), open_directory, link_count);
+    const int parent = check_required_owner(
+        path.parent_path(),
+        resolve_path(directory, path.parent_path(), open_directory, link_count));
     const auto close_parent = close_on_exit(parent);
     return parent < 0 ? -1 : resolve_path(parent, path.filename(), operation, link_count);
   }
@@ -70,6 +97,20 @@ int resolve_path(int directory, const std::filesystem::path& path, PathOperation
 }
 
 }  // namespace
+
+void require_directory_owner(const std::filesystem::path& path, uid_t user_id) {
+  if (geteuid() != 0) return;
+  for (const OwnerRequirement* entry = first_requirement; entry != nullptr; entry = entry->next) {
+    if (entry->path == path && entry->user_id == user_id) return;
+  }
+  auto* entry = new OwnerRequirement{path, user_id, first_requirement};
+  while (!first_requirement.compare_exchange_weak(entry->next, entry)) {
+  }
+}
+
+std::string get_descriptor_path(int descriptor) {
+  return "/proc/self/fd/" + std::to_string(descriptor);
+}
 
 void inherit_owner(int directory, int descriptor) {
   struct stat attributes {};
@@ -100,7 +141,8 @@ int open_path(const std::filesystem::path& path, int flags, mode_t mode, int dir
     }
     return openat(parent, name, flags | link_flags, mode);
   };
-  return apply_to_path(path, open_entry, directory);
+  return check_required_owner(path.has_filename() ? path : path.parent_path(),
+                              apply_to_path(path, open_entry, directory));
 }
 
 int create_path(const std::filesystem::path& path, DirectoryOwner owner, mode_t mode) {

@@ -1,4 +1,6 @@
 // minitx bench hot: the contention and failure scenarios.
+#include <sys/syscall.h>
+
 #include <csignal>
 
 #include "bench/hot_workloads.h"
@@ -62,9 +64,10 @@ Status control_local_replicas(const std::string& cluster_file, const ClusterConf
                       "this host: node_id={} replica_count={} running_count={}",
                       node_id, replicas.size(), running_count);
   }
-  rollback.crash_node = [replicas] {
+  rollback.crash_node = [config, replicas]() -> Status {
     for (const ClusterProcess& replica : replicas) {
-      if (const std::optional<pid_t> pid = find_process_id(replica)) kill(*pid, SIGKILL);
+      MINITX_ASSIGN_OR_RETURN(const FileDescriptor process, open_process(config, replica));
+      if (process.is_open()) syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0);
     }
     return Status();
   };

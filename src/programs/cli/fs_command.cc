@@ -7,7 +7,6 @@
 #include "cli/fs_check_command.h"
 #include "cli/fs_usage_command.h"
 #include "cli/logging.h"
-#include "config/files.h"
 #include "fs/status.h"
 #include "fs/volume.h"
 #include "mount/mount.h"
@@ -81,14 +80,11 @@ void register_mount_command(CLI::App& parent) {
                    "here, its writers get ETXTBSY");
   set_action(command, [=]() -> Status {
     MINITX_RETURN_IF_ERROR(log_to_stderr_in_background());
-    if (apply_to_path(options->mount_point, [](int, const char*, int) { return 0; }) != 0 &&
-        errno == ELOOP) {
-      return make_system_error("mount on", options->mount_point);
-    }
-    MINITX_RETURN_IF_ERROR(mount::prepare_mount_point(options->mount_point));
+    MINITX_ASSIGN_OR_RETURN(const FileDescriptor directory,
+                            mount::prepare_mount_point(options->mount_point));
     MINITX_ASSIGN_OR_RETURN(const auto client,
                             Client::connect(*cluster_file, {.use_background_thread = false}));
-    return mount::run_mount(*client, *options);
+    return mount::run_mount(*client, directory, *options);
   });
 }
 

@@ -10,6 +10,7 @@
 #include "config/text.h"
 #include "config/units.h"
 #include "server/address_space.h"
+#include "server/directory_ownership.h"
 #include "server/local_addresses.h"
 #include "server/local_cluster.h"
 #include "server/process_lock.h"
@@ -30,6 +31,8 @@ struct LifecycleOptions {
 // The directory of cluster.toml may be read-only, and any user who can read it could lock it.
 StatusOr<FileDescriptor> lock_data_root(const ClusterConfig& config) {
   MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, {}));
+  // As without write permission, the command then runs without the lock.
+  if (!check_directory_ownership(config, {&processes.front(), 1}).ok()) return FileDescriptor();
   return acquire_command_lock(get_parent_directory(processes.front().data_directory));
 }
 

@@ -11,18 +11,19 @@
 namespace minitx {
 namespace {
 
-bool is_inside_directory_of(uid_t user_id, const std::filesystem::path& path) {
+// Returns the innermost existing directory above `path`, or an empty path if it is not trustworthy.
+std::filesystem::path find_existing_ancestor(const std::filesystem::path& path) {
   // The user could change the target of these after the check. Root follows none of its links.
   if (std::ranges::count(path, "..") != 0 ||
       path.lexically_normal().native().starts_with("/proc/")) {
-    return false;
+    return {};
   }
   std::error_code error;
   std::filesystem::path ancestor = path.parent_path();
   while (ancestor.has_relative_path() && !std::filesystem::exists(ancestor, error)) {
     ancestor = ancestor.parent_path();
   }
-  return find_file_owner(ancestor) == user_id;
+  return ancestor;
 }
 
 }  // namespace
@@ -31,7 +32,11 @@ Status check_directory_ownership(const ClusterConfig& config,
                                  std::span<const ClusterProcess> processes) {
   if (geteuid() != 0 || config.owner_id == 0) return {};
   for (const ClusterProcess& process : processes) {
-    if (is_inside_directory_of(config.owner_id, process.data_directory)) continue;
+    const std::filesystem::path ancestor = find_existing_ancestor(process.data_directory);
+    if (!ancestor.empty() && find_file_owner(ancestor) == config.owner_id) {
+      require_directory_owner(ancestor, config.owner_id);
+      continue;
+    }
     return make_error(
         StatusCode::kFailedPrecondition,
         "root writes only in directories of the owner of cluster.toml: "

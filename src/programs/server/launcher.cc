@@ -200,12 +200,13 @@ std::vector<ClusterProcess> ProcessLauncher::get_remaining_processes() const {
   return processes;
 }
 
-StatusOr<size_t> stop_processes(std::span<const ClusterProcess> processes, int signal_number,
+StatusOr<size_t> stop_processes(const ClusterConfig& config,
+                                std::span<const ClusterProcess> processes, int signal_number,
                                 Duration timeout) {
   raise_descriptor_limit();
   Targets targets;
   for (const ClusterProcess& process : processes) {
-    MINITX_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_process(process));
+    MINITX_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_process(config, process));
     if (descriptor.is_open()) targets.emplace_back(process.get_name(), std::move(descriptor));
   }
   return stop_targets(targets, signal_number, timeout);

@@ -302,14 +302,14 @@ StatusOr<size_t> stop_local_processes(const ClusterConfig& config,
   for (const ClusterProcess& process : processes) {
     (process.is_manager() ? second_group : first_group).push_back(process);
   }
-  StatusOr<size_t> first_count = stop_processes(first_group, signal_number, timeout);
+  StatusOr<size_t> first_count = stop_processes(config, first_group, signal_number, timeout);
   if (!stops_whole_cluster && signal_number != SIGKILL && first_count.ok() && *first_count > 0) {
     if (Status status = check_successors(config, first_group); !status.ok()) {
       first_count = std::move(status);
     }
   }
   MINITX_ASSIGN_OR_RETURN(const size_t second_count,
-                          stop_processes(second_group, signal_number, timeout));
+                          stop_processes(config, second_group, signal_number, timeout));
   if (std::ranges::none_of(
           keep_local_processes(list_processes(config)),
           [](const ClusterProcess& process) { return find_process_id(process).has_value(); })) {

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "config/files.h"
+#include "server/directory_ownership.h"
 
 namespace minitx {
 namespace {
@@ -41,6 +42,12 @@ std::optional<struct flock> find_lock(const FileDescriptor& file, int16_t type) 
   struct flock lock = {.l_type = type};
   if (fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
   return lock;
+}
+
+// Any program may lock a whole file.
+bool is_minitx_process(pid_t pid) {
+  const StatusOr<std::string> name = read_file(fmt::format("/proc/{}/comm", pid));
+  return name.ok() && *name == "minitx\n";
 }
 
 }  // namespace
@@ -82,16 +89,24 @@ StatusOr<FileDescriptor> acquire_process_lock(const ClusterProcess& process) {
 std::optional<pid_t> find_process_id(const ClusterProcess& process) {
   const FileDescriptor file(open_path(get_lock_path(process), O_RDONLY | O_NONBLOCK));
   const std::optional<struct flock> lock = find_lock(file, F_RDLCK);
-  if (!lock || (lock->l_len != 0 && lock->l_len != get_lock_length(process))) return std::nullopt;
-  return lock->l_pid;
+  if (!lock) return std::nullopt;
+  const bool is_server =
+      lock->l_len == 0 ? is_minitx_process(lock->l_pid) : lock->l_len == get_lock_length(process);
+  return is_server ? std::optional(lock->l_pid) : std::nullopt;
 }
 
-StatusOr<FileDescriptor> open_process(const ClusterProcess& process) {
+StatusOr<FileDescriptor> open_process(const ClusterConfig& config, const ClusterProcess& process) {
   const std::optional<pid_t> pid = find_process_id(process);
   if (!pid) return FileDescriptor();
   FileDescriptor descriptor(static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));
   if (!descriptor.is_open() && errno != ESRCH) {
     return make_system_error("open the process of", process.get_name());
+  }
+  if (!descriptor.is_open()) return descriptor;
+  // The owner of cluster.toml could signal its own process without root.
+  const bool is_of_owner = find_file_owner(fmt::format("/proc/{}", *pid)) == config.owner_id;
+  if (!is_of_owner && find_process_id(process) == pid) {
+    MINITX_RETURN_IF_ERROR(check_directory_ownership(config, {&process, 1}));
   }
   // If the pid still holds the lock, it was not reused before pidfd_open.
   return find_process_id(process) == pid ? std::move(descriptor) : FileDescriptor();

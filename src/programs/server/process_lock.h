@@ -30,7 +30,7 @@ StatusOr<FileDescriptor> acquire_process_lock(const ClusterProcess& process);
 std::optional<pid_t> find_process_id(const ClusterProcess& process);
 
 // Returns a pidfd, which keeps referring to this very process, or a closed descriptor if `process`
-// is not running.
-StatusOr<FileDescriptor> open_process(const ClusterProcess& process);
+// is not running. Fails if the owner of `config` could make root signal another user's process.
+StatusOr<FileDescriptor> open_process(const ClusterConfig& config, const ClusterProcess& process);
 
 }  // namespace minitx
