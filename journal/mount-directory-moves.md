@@ -48,3 +48,5 @@ With `--cache-timeout`, `open` validated only the file's own name, so it could r
 
 Reopening a removed file through `/proc/self/fd` failed the validation of its name in both attempts (CACHE2). A repetition by name first looks that name up. So if the same thread opens the
 same node again without a request about any directory, the mount omits the validation. Without a thread id, the error stays.
+
+Since [MX10](bugs/MX10.md), the kernel caches no name, and `open` validates none.

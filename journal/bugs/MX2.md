@@ -1,6 +1,6 @@
 # MX2: a handled signal in an outage gave wrong answers, such as `EINTR` for a create that had succeeded
 
-**Found by** an independent model-run test of the mount.
+**Found by** an independent model-run test of the mount. A test of the clients found it again as FY7, where a shell overwrote the file that it took for missing.
 
 **How it showed.** After 5 s of an outage, `open` with `O_EXCL` gave `EINTR`, and Python's repetition gave `EEXIST`. The `[ -f FILE ]` of bash called an existing file missing. `SIGKILL` took those 5 s.
 

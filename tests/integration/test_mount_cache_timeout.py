@@ -1,4 +1,4 @@
-"""With --cache-timeout, the kernel uses names that another mount has changed."""
+"""With --cache-timeout, the kernel caches files whose names another mount changes."""
 
 import contextlib
 import errno
@@ -6,7 +6,6 @@ import os
 from pathlib import Path
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import MOUNT_MODES, mount_twice, open_descriptor, requires_fuse, with_mount_modes
 from system_calls import get_error_number, map_privately
@@ -94,9 +93,7 @@ def test_a_caller_without_a_thread_id_can_reopen_a_removed_file(single_node, tmp
         with open_descriptor(left / "file") as descriptor:
             (right / "file").unlink()
             error_number = get_error_number(Path(f"/proc/self/fd/{descriptor}").read_bytes)
-    assert error_number in [0, errno.ESTALE]
-    with expect_known_bug("CACHE2"):
-        assert error_number == 0
+    assert error_number == 0
 
 
 def test_an_inode_that_got_its_name_after_the_lookup_is_freed(mount_points):
@@ -129,3 +126,12 @@ def test_open_follows_no_symbolic_link_that_another_mount_has_replaced(mount_poi
         (right / "new").symlink_to(name)
         (right / "new").rename(right / "latest")
         assert (left / "latest").read_text() == name
+
+
+def test_open_reaches_a_directory_that_has_replaced_a_file(mount_points):
+    left, right = mount_points
+    (left / "shot").touch()
+    (right / "shot").unlink()
+    (right / "shot").mkdir()
+    (right / "shot/frame").write_bytes(b"data")
+    assert (left / "shot/frame").read_bytes() == b"data"

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from known_bugs import expect_known_bug
-from local_cluster import run_program
+from local_cluster import run_program, wait_until
 from mounts import open_descriptor, repeat_in_background, requires_fuse, try_lock, with_mount_modes
 from system_calls import get_error_number
 
@@ -208,3 +208,30 @@ def test_a_renamed_directory_is_usable_during_local_updates_of_its_parent(mount_
             if index % 2 == 0:
                 with open_descriptor(left / str(index + 1)) as descriptor:
                     assert not try_lock(descriptor)
+
+
+@pytest.mark.parametrize("create", [os.mkdir, os.mkfifo, lambda path: os.symlink("target", path)])
+@with_mount_modes("default", "pid-namespace")
+def test_a_new_name_of_a_directory_gives_eexist(mount_points, mount_mode, create):
+    left, right = mount_points
+    (left / "shot.tmp").mkdir()
+    assert (left / "shot.tmp").is_dir()
+    (right / "shot.tmp").rename(right / "shot")
+    error_number = get_error_number(create, left / "shot")
+    assert error_number in [errno.EEXIST, errno.ESTALE]
+    with expect_known_bug("MX5") if mount_mode == "pid-namespace" else contextlib.nullcontext():
+        assert error_number == errno.EEXIST
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_working_directory_has_its_new_path_after_a_lookup_of_the_old(mount_points, is_replaced):
+    left, right = mount_points
+    (left / "running").mkdir()
+    with open_descriptor(left / "running") as descriptor:
+        (right / "running").rename(right / "done")
+        if is_replaced:
+            (right / "running").mkdir()
+        assert (left / "running").exists() == is_replaced
+        # Like getcwd, this shows whether the kernel has dropped the dentry.
+        wait_until(lambda: os.readlink(f"/proc/self/fd/{descriptor}") == str(left / "done"),
+                   "the new path")

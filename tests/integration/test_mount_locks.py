@@ -13,6 +13,7 @@ import types
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     make_directory_on_node,
@@ -451,3 +452,14 @@ def test_a_lock_is_free_after_its_close_beside_a_writer(mount_points, mount_inde
             # The call waits 1 s for the release.
             assert try_lock(other) or time.monotonic() - start_time >= 1
             fcntl.flock(other, fcntl.LOCK_UN)
+
+
+def test_a_write_of_another_mount_breaks_a_lease(file_paths):
+    left, right = file_paths
+    with open(left) as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        right.write_bytes(b"new")
+        lease_type = fcntl.fcntl(file, fcntl.F_GETLEASE)
+    with expect_known_bug("PB5"):
+        assert lease_type == fcntl.F_UNLCK

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 
 import pytest
 from known_bugs import expect_known_bug
-from local_cluster import wait_until
+from local_cluster import run_program, wait_until
 from mounts import (
     mount_file_system, open_descriptor, pause_process, requires_fuse, with_mount_modes,
 )
@@ -92,9 +92,16 @@ def test_an_update_at_an_old_end_of_file_needs_no_repetition(file_paths, call):
 ])
 def test_the_repetitions_of_an_update_end_if_the_kernel_size_stays_wrong(file_paths, update):
     left, right = file_paths
-    with open_descriptor(left, os.O_WRONLY) as local, open_descriptor(right, os.O_WRONLY) as other:
+    with (
+        open_descriptor(left, os.O_WRONLY) as local,
+        open_descriptor(right, os.O_WRONLY) as other,
+        ExitStack() as stack,
+    ):
         os.write(local, b"old")
         left.unlink()
+        # No helper reaches a covered mount.
+        run_program("mount", "-t", "tmpfs", "tmpfs", left.parent)
+        stack.callback(run_program, "umount", "--lazy", left.parent)
         os.ftruncate(other, 1)
         assert get_error_number(update, local) == errno.ESTALE
 
@@ -132,3 +139,11 @@ def test_the_threads_of_simultaneous_corrections_exit(single_node, tmp_path):
         with ThreadPoolExecutor(len(names)) as executor:
             assert set(executor.map(lambda name: (left / name).stat().st_size, names)) == {1}
         wait_until(lambda: count_threads() <= initial_count, "the exit of the idle threads")
+
+
+def test_a_truncation_undoes_a_failed_allocation_at_once(file_paths):
+    with open_descriptor(file_paths[0], os.O_WRONLY) as descriptor:
+        os.write(descriptor, b"header")
+        assert get_error_number(os.posix_fallocate, descriptor, 0, 1 << 30) == errno.ENOSPC
+        assert LIBC.ftruncate(descriptor, 6) == 0
+    assert file_paths[1].read_bytes() == b"header"

@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import run_program, wait_until
 from mounts import (
     assert_io_error,
@@ -23,6 +24,7 @@ from mounts import (
     requires_fuse,
     retry_after_timeout,
     start_script,
+    try_lock,
     wait_until_blocked_in_mount,
     wait_until_thread_is_blocked,
 )
@@ -320,3 +322,73 @@ def test_a_timed_out_write_blocks_no_later_lock_on_another_node(start_cluster, t
             for operation in [fcntl.LOCK_EX, fcntl.LOCK_UN]:
                 retry_after_timeout(fcntl.flock, lock, operation)
         assert retry_after_timeout(path.read_bytes) in [b"old", b"new"]
+
+
+def test_the_timeouts_of_renames_between_directories_do_not_add_up(start_cluster, tmp_path):
+    """The kernel runs one such rename at a time."""
+    cluster = start_cluster(node_count=2, replica_count=1)
+    root, timeout, job_count = tmp_path / "mount", 5, 4
+    with mount_file_system(cluster, root):
+        for index in range(job_count):
+            make_directory_on_node(root / f"done{index}", 0)
+            make_directory_on_node(make_directory_on_node(root / f"queue{index}", 0) / "job", 1)
+    with (
+        mount_file_system(cluster, root, "--timeout", f"{timeout}s"),
+        pause_process(cluster.get_primary(1)["pid"]),
+        ThreadPoolExecutor(job_count) as executor,
+    ):
+        start_time = time.monotonic()
+        error_numbers = executor.map(
+            lambda index: get_error_number(
+                os.rename, root / f"queue{index}/job", root / f"done{index}/job"
+            ),
+            range(job_count),
+        )
+        assert set(error_numbers) == {errno.EIO}
+        assert time.monotonic() - start_time < (job_count - 1) * timeout
+
+
+def test_a_rename_that_waits_for_a_node_delays_no_other(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    root = tmp_path / "mount"
+    with mount_file_system(cluster, root), ThreadPoolExecutor(1) as first:
+        for name in ["queue", "done", "temporary", "output"]:
+            make_directory_on_node(root / name, 0)
+        make_directory_on_node(root / "queue/job", 1)
+        (root / "temporary/frame").touch()
+        with ThreadPoolExecutor(1) as second, pause_process(cluster.get_primary(1)["pid"]):
+            blocked = start_blocked_call(first, os.rename, root / "queue/job", root / "done/job")
+            assert not wait([blocked], timeout=1).done
+            other = second.submit(os.rename, root / "temporary/frame", root / "output/frame")
+            is_done = bool(wait([other], timeout=2).done)
+        other.result()
+    with expect_known_bug("MX4", is_race=True):
+        assert is_done
+
+
+def test_a_timed_out_write_keeps_no_lock_of_another_process(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, replica_count=1)
+    left, right = tmp_path / "left", tmp_path / "right"
+    script = """
+        import fcntl, sys
+        file = open(sys.argv[1])
+        fcntl.flock(file, fcntl.LOCK_EX)
+        input("locked\\n")
+    """
+    with mount_file_system(cluster, right), open(right / "lock", "w") as waiter:
+        make_directory_on_node(right / "directory", 1)
+        with (
+            mount_file_system(cluster, left, "--timeout", "5s", "--client-timeout", "100s"),
+            start_script(script, left / "lock") as holder,
+        ):
+            assert holder.stdout.readline() == "locked\n"
+            with retry_after_timeout(open, left / "directory/log", "ab", 0) as log:
+                retry_after_timeout(log.write, b"old")
+                with pause_process(cluster.get_primary(1)["pid"]):
+                    assert_io_error(log.write, b"new")
+                    holder.kill()
+                    holder.wait()
+                    is_granted = any(try_lock(waiter) for _ in range(4))
+            wait_until(lambda: try_lock(waiter), "the lock")
+    with expect_known_bug("MX12", is_race=True):
+        assert is_granted

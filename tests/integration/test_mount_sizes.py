@@ -1,7 +1,6 @@
 """The kernel has the size that another mount set, although it discards racing attribute replies."""
 
 import contextlib
-import errno
 import fcntl
 import mmap
 import os
@@ -106,17 +105,14 @@ def test_lseek_sees_each_truncation_without_a_lock(file_paths):
                 assert os.lseek(descriptor, 0, os.SEEK_END) == size
 
 
-def test_lseek_in_a_removed_file_gives_no_size_from_before_a_truncation(file_paths, mount_mode):
+def test_lseek_in_a_removed_file_gives_no_size_from_before_a_truncation(file_paths):
     left, right = file_paths
     with open_descriptor(left, os.O_RDWR) as local, open_descriptor(right, os.O_RDWR) as other:
         with repeat_statements(left, "write", "lock", "fstat"):
             left.unlink()
             for size in range(ROUND_COUNT, 0, -1):
                 os.ftruncate(other, size)
-                try:
-                    assert os.lseek(local, 0, os.SEEK_END) == size
-                except OSError as error:
-                    assert (error.errno, mount_mode) == (errno.ESTALE, "pid-namespace")
+                assert os.lseek(local, 0, os.SEEK_END) == size
                 assert os.fstat(local).st_size == len(os.pread(local, 1000, 0)) == size
 
 

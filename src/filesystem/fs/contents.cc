@@ -40,7 +40,7 @@ void record_data_change(Transaction& transaction, InodeId id, const BlockMap& ma
 bool has_options(const InodeUpdate& update) {
   return update.options != nullptr &&
          (update.options->clears_set_id_bits || update.options->check_permission ||
-          update.options->expected_data_version);
+          update.options->expected_data_version || update.options->expected_size);
 }
 
 // Returns and expects whether a byte of `range`, which `blocks` cover, is written.
@@ -182,6 +182,13 @@ std::optional<Error> apply_options(Transaction& transaction, const InodeUpdate& 
   }
   if (const auto& version = update.options->expected_data_version) {
     if (auto error = check_data_version(transaction, id, inode, *version)) return error;
+  }
+  if (const auto& size = update.options->expected_size) {
+    transaction.expect(MINITX_INODE_FIELD(id, size), view_bytes(inode.size));
+    if (inode.size != *size) {
+      return make_errno(EAGAIN, "inode_number={} has size={}, expected={}", id.number, inode.size,
+                        *size);
+    }
   }
   const uint16_t set_id_bits = (inode.permissions & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID;
   const uint16_t cleared = inode.permissions & ~set_id_bits;

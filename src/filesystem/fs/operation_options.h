@@ -45,6 +45,8 @@ struct UpdateOptions {
   std::function<std::optional<Error>(const Attributes&)> check_permission;
   // If set, the update of a regular file fails with EAGAIN unless it has this data version.
   std::optional<uint64_t> expected_data_version;
+  // Likewise for the size, which an allocation raises without a new data version.
+  std::optional<uint64_t> expected_size;
 };
 
 enum class WriteMode : uint8_t {

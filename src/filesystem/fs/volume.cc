@@ -1,5 +1,7 @@
 #include "fs/volume.h"
 
+#include <unistd.h>
+
 #include "fs/errors.h"
 #include "fs/inodes.h"
 #include "fs/sweeper.h"
@@ -17,7 +19,9 @@ Task<> format_volume(Volume& volume, FormatOptions options) {
   // The root is the first inode of the group, and its directory block is the first block.
   const Geometry geometry(options.inodes_per_group);
   const Address root_address = kSuperblockAddress + geometry[Table::kInodes].table_offset;
-  Inode root = make_inode(volume, S_IFDIR, {.permissions = 0755}, get_current_time());
+  Inode root = make_inode(volume, S_IFDIR,
+                          {.permissions = 0755, .user_id = geteuid(), .group_id = getegid()},
+                          get_current_time());
   root.parent = root_address;
   root.pointers[0] = kSuperblockAddress + geometry[Table::kBlocks].table_offset;
   root.block_count = 1;

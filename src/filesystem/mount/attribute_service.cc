@@ -73,12 +73,12 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   if (use == AttributeUse::kSeek) node->kernel.record_locked_request();
   // The kernel sends this request after FUSE_CREATE, within the same open.
   if (node->creating_handle_id != 0) request.record_other_effect();
-  if (node->is_directory()) open_retries_.record_path_walk(request.get_caller());
+  if (node->is_directory()) walks_.limit_timeout(request);
   // Every path through a directory needs its attributes, also if it avoids the abandoned name.
   if (!node->is_directory())
     co_await context_.requests.wait_for_abandoned_updates(inode.generation);
   const auto found = co_await context_.file_system.get_attributes(inode).capture();
-  if (!found.ok() && !context_.is_removal_race(found.error())) co_return found.error();
+  if (!found.ok() && !Context::is_removal_race(found.error())) co_return found.error();
   const Observation observed = request.make_observation(
       found.ok() ? *found : make_freed_attributes(node->inode->attributes));
   if (node->is_directory()) co_await moves_.correct_parent(request, node, observed.attributes);
@@ -86,6 +86,8 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
                                         ? cache_.apply_attributes(node, observed)
                                         : cache_.apply_size(request, node, observed);
   const fs::Attributes applied = co_await correction;
+  if (node->is_directory() && !request.has_reply())
+    walks_.record_directory_check(request.get_caller());
   request.send_reply(cache_.make_attributes_reply(*node, applied));
   co_return kDone;
 }
@@ -94,13 +96,15 @@ Task<fs::Attributes> AttributeService::truncate_to_kernel_size(NodePointer node,
                                                                fs::AttributeChanges changes,
                                                                fs::UpdateOptions options) {
   const fs::Attributes found = co_await context_.file_system.get_attributes(node->get_inode_id());
-  const auto [offset, data_version] = node->kernel.last_extension;
+  const auto [offset, size, data_version] = node->kernel.last_extension;
   const bool keeps_size = found.size == changes.size;
-  if (!keeps_size && (offset != changes.size || found.data_version != data_version)) {
+  if (!keeps_size &&
+      (offset != changes.size || found.size != size || found.data_version != data_version)) {
     co_return fs::make_errno(EAGAIN, "another client has changed the size of inode_number={}",
                              found.inode.number);
   }
   options.expected_data_version = found.data_version;
+  options.expected_size = found.size;
   const auto changed =
       co_await context_.library.set_attributes(found.inode, changes, options).capture();
   if (changed.ok()) co_return *changed;
@@ -126,7 +130,7 @@ Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
   LockedReply reply;
   // No mount frees an open file, so ESTALE then means that this mount has expired and lost it.
   const bool is_open_file = node->is_regular_file() && node->handle_count > 0;
-  if (context_.is_removal_race(current.error()) && !is_open_file) {
+  if (Context::is_removal_race(current.error()) && !is_open_file) {
     current = make_freed_attributes(node->inode->attributes, update.changes);
   } else if (current.error().number == EACCES) {
     if (node->writable_handle_count == 0) reply.message = StatusReply{EPERM};

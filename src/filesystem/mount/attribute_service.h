@@ -5,7 +5,7 @@
 #include "mount/directory_moves.h"
 #include "mount/inode_references.h"
 #include "mount/kernel_cache.h"
-#include "mount/open_retries.h"
+#include "mount/path_walks.h"
 
 namespace minitx::mount {
 
@@ -23,12 +23,8 @@ struct AttributeUpdate {
 class AttributeService {
  public:
   AttributeService(Context& context, KernelCache& cache, InodeReferences& references,
-                   OpenRetries& open_retries, DirectoryMoves& moves)
-      : context_(context),
-        cache_(cache),
-        references_(references),
-        open_retries_(open_retries),
-        moves_(moves) {}
+                   PathWalks& walks, DirectoryMoves& moves)
+      : context_(context), cache_(cache), references_(references), walks_(walks), moves_(moves) {}
 
   Task<> get_attributes(Request& request, FuseNodeId node_id, AttributeUse use);
   Task<> set_attributes(Request& request, FuseNodeId node_id, AttributeUpdate update);
@@ -45,7 +41,7 @@ class AttributeService {
   Context& context_;
   KernelCache& cache_;
   InodeReferences& references_;
-  OpenRetries& open_retries_;
+  PathWalks& walks_;
   DirectoryMoves& moves_;
 };
 

@@ -13,11 +13,8 @@ namespace minitx::mount {
 struct Context {
   // A system call with a path is a lookup and then further requests, and another mount can free the
   // inode in between. Returns whether `error` says so, and the request must then answer as if the
-  // inode still existed without a name. With a cache timeout, the kernel needs ESTALE instead, to
-  // drop its cached name.
-  bool is_removal_race(const fs::Error& error) const {
-    return error.number == ESTALE && options.cache_timeout == Duration::zero();
-  }
+  // inode still existed without a name.
+  static bool is_removal_race(const fs::Error& error) { return error.number == ESTALE; }
 
   // Gives ENOENT if another mount has freed a directory of `task`.
   template <typename T>

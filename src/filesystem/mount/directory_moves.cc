@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kMoveTimeout = std::chrono::seconds(5);
 constexpr Duration kLockHolderTimeout = std::chrono::milliseconds(100);
+// The lookup of an old name needs no node of the renamed directory, so it must not wait for one.
+constexpr Duration kRestorationTimeout = std::chrono::milliseconds(500);
 // A move that waits for no lock usually takes less than this.
 constexpr Duration kLockProbeDelay = std::chrono::milliseconds(10);
 // The thread of a Retry can hold a needed lock only if a further move has raced its call.
@@ -48,7 +50,8 @@ Task<> DirectoryMoves::correct_parent(Request& request, NodePointer directory,
 }
 
 Task<> DirectoryMoves::require_move(Request& request, NodePointer directory) {
-  const PathState state = co_await wait_for_move(directory, directory, kLockProbeDelay);
+  const PathState state =
+      co_await wait_for_move(directory, directory, kLockProbeDelay, kMoveTimeout);
   if (state == PathState::kFound) co_return kDone;
   if (state == PathState::kBusy) expect_retry(request, directory);
   co_return make_old_parent_error(*directory);
@@ -63,6 +66,26 @@ Task<> DirectoryMoves::prevent_cycle(Request& request, NodePointer parent, fs::I
   if (absl::c_none_of(context_.nodes.list_path_nodes(*parent), may_be_below_node)) co_return kDone;
   co_await record_current_path(parent);
   co_return co_await require_move(request, parent);
+}
+
+void DirectoryMoves::record_lost_name(const NodePointer& directory) {
+  lost_names_[directory->name] = {directory, context_.clock.get_time() + kMoveTimeout};
+}
+
+Task<> DirectoryMoves::restore_path(NodePointer parent, Name name) {
+  // The entry stays, because a concurrent lookup of the old name can unhash the dentry again.
+  const auto entry = lost_names_.find(name);
+  // The kernel has forgotten a directory that nobody uses.
+  if (entry == lost_names_.end() || entry->second.node->lookup_count == 0) co_return kDone;
+  const NodePointer node = entry->second.node;
+  const PathState state = co_await wait_for_move(
+      node, parent, kLockProbeDelay, std::min(kRestorationTimeout, context_.options.timeout / 4));
+  const auto current = lost_names_.find(name);
+  if (current != lost_names_.end() && current->second.node == node &&
+      (state != PathState::kFound || !context_.nodes.has_name(*node))) {
+    lost_names_.erase(current);
+  }
+  co_return kDone;
 }
 
 void DirectoryMoves::expect_retry(const Request& request, const NodePointer& node) {
@@ -83,7 +106,7 @@ Task<> DirectoryMoves::finish_moves(Request& request, NodePointer directory, std
     // Without a thread id, the request may belong to any other system call.
     const bool is_anonymous = thread_id == kUnknownThreadId;
     const Duration probe_delay = is_anonymous ? kLockProbeDelay : kRetryProbeDelay;
-    const PathState state = co_await wait_for_move(node, directory, probe_delay);
+    const PathState state = co_await wait_for_move(node, directory, probe_delay, kMoveTimeout);
     // No helper can confirm the move, but the thread has reached the node after its lookup.
     if (state == PathState::kUnreachable && node == directory) node->former_names.clear();
     if (is_anonymous && state == PathState::kBusy) co_return kDone;
@@ -94,6 +117,7 @@ Task<> DirectoryMoves::finish_moves(Request& request, NodePointer directory, std
 void DirectoryMoves::erase_expired_retries() {
   const Clock::Time now = context_.clock.get_time();
   std::erase_if(retries_, [now](const auto& entry) { return entry.second.deadline <= now; });
+  absl::erase_if(lost_names_, [now](const auto& entry) { return entry.second.deadline <= now; });
 }
 
 Task<std::optional<std::string>> DirectoryMoves::find_name(fs::InodeId parent,
@@ -205,7 +229,7 @@ Task<bool> DirectoryMoves::may_hold_lock(NodePointer request_directory) {
 }
 
 Task<PathState> DirectoryMoves::wait_for_move(NodePointer node, NodePointer request_directory,
-                                              Duration probe_delay) {
+                                              Duration probe_delay, Duration timeout) {
   Clock& clock = context_.clock;
   const Clock::Time start_time = clock.get_time();
   const auto state = std::make_shared<PathState>(PathState::kBusy);
@@ -214,7 +238,7 @@ Task<PathState> DirectoryMoves::wait_for_move(NodePointer node, NodePointer requ
   co_await clock.wait_until(is_finished, probe_delay);
   bool may_deadlock = false;
   if (!is_finished()) may_deadlock = co_await may_hold_lock(request_directory);
-  const Clock::Time deadline = start_time + (may_deadlock ? kLockHolderTimeout : kMoveTimeout);
+  const Clock::Time deadline = start_time + (may_deadlock ? kLockHolderTimeout : timeout);
   co_await clock.wait_until(is_finished, deadline - clock.get_time());
   co_return *state;
 }

@@ -23,6 +23,12 @@ class DirectoryMoves {
   // kernel would fail with ELOOP.
   Task<> prevent_cycle(Request& request, NodePointer parent, fs::InodeId inode);
 
+  // Call when a lookup finds that `directory` has lost its name. The kernel then unhashes its
+  // dentry, so that getcwd fails, and repeats the lookup.
+  void record_lost_name(const NodePointer& directory);
+  // Call at each lookup. At such a repetition, it moves the dentry to the directory's new name.
+  Task<> restore_path(NodePointer parent, Name name);
+
   // Call when `request` has got `node`, or ESTALE because of it.
   void expect_retry(const Request& request, const NodePointer& node);
   // Call at each lookup of `name` in `directory`, and with an empty name at FUSE_GETATTR. It
@@ -47,13 +53,14 @@ class DirectoryMoves {
   // Starts move_dentries. The wait ends soon after `probe_delay` if a request about
   // `request_directory` can hold a lock that the move needs.
   Task<PathState> wait_for_move(NodePointer node, NodePointer request_directory,
-                                Duration probe_delay);
+                                Duration probe_delay, Duration timeout);
   // Like wait_for_move, for the directory of `request`. Fails with ESTALE unless it is moved.
   Task<> require_move(Request& request, NodePointer directory);
   Task<bool> may_hold_lock(NodePointer request_directory);
 
   Context& context_;
   std::map<std::pair<ThreadId, FuseNodeId>, Retry> retries_;
+  absl::flat_hash_map<Name, Retry> lost_names_;
 };
 
 }  // namespace minitx::mount

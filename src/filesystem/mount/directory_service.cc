@@ -22,12 +22,21 @@ Task<> DirectoryService::read_directory(Request& request, HandleId handle_id, ui
   const std::shared_ptr<Listing> listing = listings_.at(handle_id);
   const fs::InodeId inode = listing->node->get_inode_id();
   const uint64_t cursor = std::max(offset, kDotEntryCount) - kDotEntryCount;
-  if (offset == 0 || listing->entries.empty() || cursor < listing->first_cursor ||
-      cursor >= listing->entries.back().next_cursor) {
-    co_await context_.requests.wait_for_abandoned_updates(inode.generation);
+  co_await context_.requests.wait_for_abandoned_updates(inode.generation);
+  const bool has_cursor = offset != 0 && !listing->entries.empty() &&
+                          cursor >= listing->first_cursor &&
+                          cursor < listing->entries.back().next_cursor;
+  // The kernel has requested the attributes for the open, so the first page needs no further read.
+  fs::Attributes attributes = listing->node->inode->attributes;
+  if (has_cursor) {
+    attributes = co_await context_.run_in_directory(context_.file_system.get_attributes(inode));
+  }
+  if (!has_cursor || attributes.update_count != listing->attributes.update_count ||
+      attributes.change_time != listing->attributes.change_time) {
     listing->entries =
         co_await context_.run_in_directory(context_.file_system.read_directory(inode, cursor));
     listing->first_cursor = cursor;
+    listing->attributes = attributes;
   }
   DirectoryReply reply = {.max_bytes = max_bytes};
   // The kernel gets only the number and the type of an inode.

@@ -19,6 +19,8 @@ class DirectoryService {
     // The last page of entries, and the cursor at which it starts.
     std::vector<fs::DirectoryEntry> entries;
     uint64_t first_cursor = 0;
+    // The directory's attributes before that page was read.
+    fs::Attributes attributes;
   };
 
   Context& context_;

@@ -26,7 +26,8 @@ OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::O
                                      .access = access,
                                      .is_readable = (open_flags & O_ACCMODE) != O_WRONLY,
                                      .is_writable = (open_flags & O_ACCMODE) != O_RDONLY,
-                                     .initial_data_version = node->inode->attributes.data_version};
+                                     .initial_data_version = node->inode->attributes.data_version,
+                                     .initial_size = node->inode->attributes.size};
   ++node->handle_count;
   if (handle.is_readable) ++node->readable_handle_count;
   if (handle.is_writable) ++node->writable_handle_count;
@@ -90,18 +91,9 @@ Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_fla
   const fs::InodeId inode = node->get_inode_id();
   co_await context_.requests.wait_for_abandoned_updates(inode.generation);
   fs::OpenOptions options = {.access = get_open_access(open_flags)};
-  const bool may_use_name = !open_retries_.take_refusal(request.get_caller(), node_id);
-  const NodePointer parent = context_.nodes.find_node(node->name.parent_id);
-  if (may_use_name && node->is_name_cached && parent) {
-    options.expected_name = {parent->get_inode_id(), node->name.name};
-  }
   const auto opened = co_await open_inode(node, options).capture();
   open_retries_.release_inode(inode);
-  if (opened.error().number == ESTALE) {
-    open_retries_.expect_retry(node->name);
-    if (may_use_name && !request.has_reply())
-      open_retries_.record_refusal(request.get_caller(), node_id);
-  }
+  if (opened.error().number == ESTALE) open_retries_.expect_retry(node->name);
   if (!opened.ok()) co_return opened.error();
   const auto applied =
       co_await cache_.apply_attributes(node, request.make_observation(*opened)).capture();
@@ -121,7 +113,7 @@ Task<> FileService::validate_cached_handle(Request& request, HandleId handle_id)
   Node& node = *handle.node;
   const fs::Attributes current = co_await context_.file_system.get_attributes(node.get_inode_id());
   node.inode->record_attributes(request.make_observation(current), context_.clock.get_time());
-  if (current.data_version != handle.initial_data_version) {
+  if (current.data_version != handle.initial_data_version || current.size != handle.initial_size) {
     co_return fs::make_errno(ESTALE, "inode_number={} has changed while this mount was expired",
                              current.inode.number);
   }
@@ -202,7 +194,8 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   const fs::WriteResult result =
       co_await store_bytes(request, handle_id, offset, std::move(data), *mode, may_continue_call);
   if (!result.is_refused && result.offset + length == result.attributes.size) {
-    node->kernel.last_extension = {result.offset, result.attributes.data_version};
+    node->kernel.last_extension = {result.offset, result.attributes.size,
+                                   result.attributes.data_version};
   }
   LockedReply reply = {make_stale_size_reply(*node)};
   if (!result.is_refused) {
@@ -228,12 +221,22 @@ Task<> FileService::allocate_bytes(Request& request, FuseNodeId node_id, int mod
   // FUSE_FALLOCATE has no flag for this.
   const fs::UpdateOptions options = {.clears_set_id_bits =
                                          !has_capability(request.identify_caller(), CAP_FSETID)};
-  const LockedReply reply = {StatusReply(), offset + length};
+  LockedReply reply = {StatusReply(), offset + length};
   fs::Attributes attributes = node->inode->attributes;
+  const uint64_t first_offset = offset;
   for (; offset < reply.end_offset; offset += fs::kMaxTransferBytes) {
     const uint64_t step_bytes =
         std::min<uint64_t>(reply.end_offset - offset, fs::kMaxTransferBytes);
-    attributes = co_await context_.library.allocate_bytes(inode, offset, step_bytes, options);
+    const auto step =
+        co_await context_.library.allocate_bytes(inode, offset, step_bytes, options).capture();
+    if (!step.ok()) {
+      if (offset == first_offset) co_return step.error();
+      // The kernel must get the size after the earlier steps, or it would seem another client's.
+      const bool is_unknown = is_outage(step.error()) || step.error().number == EINTR;
+      reply = {StatusReply{is_unknown ? EIO : step.error().number}};
+      break;
+    }
+    attributes = *step;
     request.restart_timeout();
   }
   co_return co_await cache_.reply_under_lock(request, node, request.make_observation(attributes),

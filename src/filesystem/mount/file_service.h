@@ -61,6 +61,7 @@ class FileService {
     bool is_readable = false;
     bool is_writable = false;
     uint64_t initial_data_version = 0;
+    uint64_t initial_size = 0;
     // The end of the last request, if it appended. The next part of a split call starts there.
     std::optional<uint64_t> append_end_offset;
     // The end of the last request, if it succeeded and can be a part of a split call.

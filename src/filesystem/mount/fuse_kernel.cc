@@ -1,5 +1,6 @@
 #include "mount/fuse_kernel.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -16,6 +17,8 @@ namespace {
 
 // A helper that takes longer probably waits for a lock of the request that awaits it.
 constexpr Duration kHelperTimeout = std::chrono::seconds(2);
+// A helper's open usually arrives within this time, unless it waits for a listener of fanotify.
+constexpr Duration kOpenTimeout = std::chrono::milliseconds(20);
 constexpr Duration kDirectoryLockTimeout = std::chrono::milliseconds(100);
 
 // FUSE_NOTIFY_STORE extends the file to the end of its data before it copies the data, and ignores
@@ -30,20 +33,23 @@ void send_size_notification(int descriptor, FuseNodeId node_id, uint64_t size) {
   std::ignore = writev(descriptor, pieces.data(), pieces.size());
 }
 
+}  // namespace
+
 // A job's thread, its timer and the awaiting coroutine share this state.
-struct JobState {
+struct FuseKernel::JobState {
   void resume_waiter(bool job_result) {
     if (!waiter) return;
     result = job_result;
     std::exchange(waiter, {}).resume();
   }
 
+  // This is cleared once the job can wait only for page fills.
   std::atomic<bool> may_deadlock = true;
+  // The job's thread, from the start of its open.
+  std::atomic<pid_t> opening_thread_id = -1;
   std::coroutine_handle<> waiter;
   bool result = false;
 };
-
-}  // namespace
 
 Status FuseKernel::attach_session(fuse_session& session, MountLocation location) {
   session_ = &session;
@@ -60,6 +66,17 @@ FuseNodeId FuseKernel::find_renamed_node_id(fuse_req_t request) const {
     if (rename.thread_id == fuse_req_ctx(request)->pid) return rename.node_id;
   }
   return 0;
+}
+
+void FuseKernel::record_open(fuse_req_t request, FuseNodeId node_id) {
+  const auto job = opening_jobs_.find(node_id);
+  if (job == opening_jobs_.end() || job->second->opening_thread_id < 0) return;
+  if (job->second->opening_thread_id == fuse_req_ctx(request)->pid) {
+    job->second->may_deadlock = false;
+  } else {
+    // Before the helper's open, a listener of fanotify opens the file, and that waits for the job.
+    limit_job(job->second, kOpenTimeout);
+  }
 }
 
 bool FuseKernel::send_reply(RequestId request_id, const Reply& reply) {
@@ -83,37 +100,43 @@ void FuseKernel::expire_attributes(FuseNodeId node_id) {
   fuse_lowlevel_notify_inval_inode(session_, node_id, -1, 0);
 }
 
+void FuseKernel::limit_job(std::shared_ptr<JobState> state, Duration timeout) {
+  client_.schedule_callback(timeout, [state = std::move(state)] {
+    if (state->may_deadlock) state->resume_waiter(false);
+  });
+}
+
 Task<bool> FuseKernel::run_job(Job job, std::optional<Duration> timeout) {
+  return run_job(std::move(job), timeout, std::make_shared<JobState>());
+}
+
+Task<bool> FuseKernel::run_job(Job job, std::optional<Duration> timeout,
+                               std::shared_ptr<JobState> state) {
   struct Awaiter : std::suspend_always {
     void await_suspend(std::coroutine_handle<> waiter) { state.waiter = waiter; }
     JobState& state;
   };
   if (is_stopped_) co_return false;
-  const auto state = std::make_shared<JobState>();
   ++job_count_;
   threads_.start_job([this, state, job = std::move(job)] {
-    client_.schedule_callback(Duration::zero(), [this, state, result = job(state->may_deadlock)] {
+    client_.schedule_callback(Duration::zero(), [this, state, result = job(*state)] {
       --job_count_;
       state->resume_waiter(result);
     });
   });
-  if (timeout) {
-    client_.schedule_callback(*timeout, [state] {
-      if (state->may_deadlock) state->resume_waiter(false);
-    });
-  }
+  if (timeout) limit_job(state, *timeout);
   co_await Awaiter{{}, *state};
   co_return state->result;
 }
 
 Task<bool> FuseKernel::run_helper(NodeLocation location, Action action, Duration timeout) {
   return run_job([this, location = std::move(location),
-                  action](std::atomic<bool>&) { return run_on_node(location_, location, action); },
+                  action](JobState&) { return run_on_node(location_, location, action); },
                  timeout);
 }
 
 Task<> FuseKernel::run_notification(std::function<void()> notify) {
-  const Job job = [&notify](std::atomic<bool>&) {
+  const Job job = [&notify](JobState&) {
     notify();
     return true;
   };
@@ -122,32 +145,43 @@ Task<> FuseKernel::run_notification(std::function<void()> notify) {
   co_return kDone;
 }
 
-Task<> FuseKernel::correct_pages(NodeLocation location, Action action,
+Task<> FuseKernel::correct_pages(NodeLocation location, Job job, std::shared_ptr<JobState> state,
                                  std::function<void()> notify) {
   if (!location.has_readers) {
     notify();
     co_return kDone;
   }
-  const Job job = [this, location, action](std::atomic<bool>& may_deadlock) {
-    return run_on_node(location_, location, [&](int descriptor) {
-      may_deadlock = false;
-      return action(descriptor);
-    });
-  };
-  const bool is_corrected = co_await run_job(job, kHelperTimeout);
+  const bool is_corrected = co_await run_job(job, kHelperTimeout, state);
   if (!is_corrected) co_await run_notification(notify);
   co_return kDone;
 }
 
 Task<> FuseKernel::invalidate_pages(NodeLocation location) {
   const FuseNodeId id = location.id;
-  return correct_pages(std::move(location), drop_pages,
-                       [this, id] { fuse_lowlevel_notify_inval_inode(session_, id, 0, 0); });
+  const Job job = [this, location](JobState& state) {
+    return run_on_node(location_, location, [&](int descriptor) {
+      state.opening_thread_id = gettid();
+      return drop_pages(descriptor);
+    });
+  };
+  const std::function<void()> notify = [this, id] {
+    fuse_lowlevel_notify_inval_inode(session_, id, 0, 0);
+  };
+  const auto state = std::make_shared<JobState>();
+  opening_jobs_[id] = state;
+  const absl::Cleanup erase_job = [this, id] { opening_jobs_.erase(id); };
+  co_return co_await correct_pages(location, job, state, notify);
 }
 
 Task<> FuseKernel::raise_size(NodeLocation location, uint64_t size) {
   const FuseNodeId id = location.id;
-  return correct_pages(std::move(location), stat_until_applied, [this, id, size] {
+  const Job job = [this, location](JobState& state) {
+    return run_on_node(location_, location, [&](int descriptor) {
+      state.may_deadlock = false;
+      return stat_until_applied(descriptor);
+    });
+  };
+  return correct_pages(std::move(location), job, std::make_shared<JobState>(), [this, id, size] {
     send_size_notification(fuse_session_fd(session_), id, size);
   });
 }
@@ -166,7 +200,7 @@ Task<bool> FuseKernel::is_directory_unlocked(NodeLocation location) {
 
 Task<PathState> FuseKernel::look_up_path(NodeLocation location) {
   PathState state = PathState::kUnreachable;
-  const Job job = [&](std::atomic<bool>&) {
+  const Job job = [&](JobState&) {
     state = walk_path(location_, location);
     return true;
   };
@@ -177,9 +211,7 @@ Task<PathState> FuseKernel::look_up_path(NodeLocation location) {
 Task<> FuseKernel::rename_dentry(DentryRename rename) {
   const auto running = renames_.emplace(renames_.end());
   running->node_id = rename.node_id;
-  const Job job = [&](std::atomic<bool>&) {
-    return send_rename(location_, rename, running->thread_id);
-  };
+  const Job job = [&](JobState&) { return send_rename(location_, rename, running->thread_id); };
   co_await run_job(job, std::nullopt);
   renames_.erase(running);
   co_return kDone;
@@ -187,7 +219,7 @@ Task<> FuseKernel::rename_dentry(DentryRename rename) {
 
 Task<bool> FuseKernel::drop_unused_names() {
   return run_job(
-      [this](std::atomic<bool>&) {
+      [this](JobState&) {
         return run_on_node(location_, {.id = kRootNodeId}, shrink_dentry_cache);
       },
       std::nullopt);

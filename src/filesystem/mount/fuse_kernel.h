@@ -2,10 +2,12 @@
 // block or the node is unreachable.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
 #include <atomic>
 #include <list>
+#include <memory>
 
 #include "minitx/client.h"
 #include "mount/helper_calls.h"
@@ -27,6 +29,8 @@ class FuseKernel final : public Kernel {
   bool is_helper_request(fuse_req_t request) const;
   // Returns the node of the rename_dentry whose rename has caused the request, or 0.
   FuseNodeId find_renamed_node_id(fuse_req_t request) const;
+  // Call at each FUSE_OPEN.
+  void record_open(fuse_req_t request, FuseNodeId node_id);
 
   bool send_reply(RequestId request_id, const Reply& reply) override;
   bool is_interrupted(RequestId request_id) const override;
@@ -44,9 +48,8 @@ class FuseKernel final : public Kernel {
   Task<> drop_names(std::vector<Name> names) override;
 
  private:
-  // A job clears its argument once it can no longer wait for a lock that its caller's request
-  // holds.
-  using Job = std::function<bool(std::atomic<bool>& may_deadlock)>;
+  struct JobState;
+  using Job = std::function<bool(JobState& state)>;
   using Action = bool (*)(int descriptor);
   struct RunningRename {
     FuseNodeId node_id = 0;
@@ -56,9 +59,13 @@ class FuseKernel final : public Kernel {
   // Runs `job` on another thread, and returns its result. If the job may still deadlock after
   // `timeout`, this returns false, and the job goes on.
   Task<bool> run_job(Job job, std::optional<Duration> timeout);
+  Task<bool> run_job(Job job, std::optional<Duration> timeout, std::shared_ptr<JobState> state);
+  // Ends the wait for the job after `timeout`, if it may then still deadlock.
+  void limit_job(std::shared_ptr<JobState> state, Duration timeout);
   Task<bool> run_helper(NodeLocation location, Action action, Duration timeout);
-  // Runs `action`, which waits only for page fills, or else `notify`.
-  Task<> correct_pages(NodeLocation location, Action action, std::function<void()> notify);
+  // Runs `job`, or else `notify`.
+  Task<> correct_pages(NodeLocation location, Job job, std::shared_ptr<JobState> state,
+                       std::function<void()> notify);
   Task<> run_notification(std::function<void()> notify);
 
   Client& client_;
@@ -67,6 +74,8 @@ class FuseKernel final : public Kernel {
   uint32_t job_count_ = 0;
   bool is_stopped_ = false;
   std::list<RunningRename> renames_;
+  // The jobs of invalidate_pages, of which KernelCache runs one for each node.
+  absl::flat_hash_map<FuseNodeId, std::shared_ptr<JobState>> opening_jobs_;
   NotifierPool threads_;
 };
 

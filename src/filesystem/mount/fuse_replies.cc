@@ -10,8 +10,7 @@ namespace {
 fuse_entry_param make_entry(const EntryReply& reply) {
   return {.ino = reply.node_id,
           .attr = make_stat(reply.inode.attributes),
-          .attr_timeout = to_seconds(reply.inode.timeout),
-          .entry_timeout = to_seconds(reply.name_timeout)};
+          .attr_timeout = to_seconds(reply.inode.timeout)};
 }
 
 fuse_file_info make_file_info(const OpenReply& reply) {

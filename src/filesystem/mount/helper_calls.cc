@@ -51,6 +51,20 @@ bool refers_to_node(const FileDescriptor& file, dev_t device_number, FuseNodeId 
          handle == make_file_handle(node_id);
 }
 
+FileDescriptor open_alias(const FileDescriptor& root, FuseNodeId node_id) {
+  static std::atomic<uint64_t> last_serial_number = 0;
+  // An attempt fails if that of another helper overtakes it.
+  for (int count = 0; count < kMaxFetchCount; ++count) {
+    const std::string name = NodeAlias{node_id, ++last_serial_number}.format_name();
+    FileDescriptor file(openat(root.get(), name.c_str(), O_PATH | O_NOFOLLOW));
+    if (!file.is_open()) continue;
+    // This lookup fails, which drops the dentry. It would keep a removed file from being freed.
+    const FileDescriptor repeated(openat(root.get(), name.c_str(), O_PATH | O_NOFOLLOW));
+    return file;
+  }
+  return {};
+}
+
 FileDescriptor open_node(const MountLocation& mount, const NodeLocation& node) {
   FileDescriptor root(open(mount.mount_point.c_str(), O_PATH));
   if (!refers_to_node(root, mount.device_number, kRootNodeId)) return {};
@@ -61,6 +75,8 @@ FileDescriptor open_node(const MountLocation& mount, const NodeLocation& node) {
   FileDescriptor file(open_by_handle_at(open_root.get(), view_file_handle(handle), O_PATH));
   if (file.is_open() || errno == ESTALE) return file;
   file = FileDescriptor(openat(root.get(), node.path.c_str(), O_PATH | O_NOFOLLOW));
+  if (refers_to_node(file, mount.device_number, node.id)) return file;
+  if (node.is_regular_file) file = open_alias(root, node.id);
   return refers_to_node(file, mount.device_number, node.id) ? std::move(file) : FileDescriptor();
 }
 

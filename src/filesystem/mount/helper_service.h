@@ -3,6 +3,7 @@
 #pragma once
 
 #include "mount/context.h"
+#include "mount/node_alias.h"
 
 namespace minitx::mount {
 
@@ -17,7 +18,7 @@ class HelperService {
   explicit HelperService(Context& context) : context_(context) {}
 
   Task<> look_up(Request& request, Name name) {
-    const NodePointer node = context_.nodes.find_node(name);
+    const NodePointer node = find_node(name);
     // The kernel then discards the attributes. With a new size, the lookup would wait for page
     // fills.
     if (node && node->is_regular_file()) context_.kernel.expire_attributes(node->id);
@@ -62,6 +63,15 @@ class HelperService {
   }
 
  private:
+  NodePointer find_node(const Name& name) {
+    const std::optional<NodeAlias> alias = NodeAlias::parse_name(name.name);
+    if (!alias) return context_.nodes.find_node(name);
+    NodePointer node = context_.nodes.find_node(alias->node_id);
+    if (!node || alias->serial_number <= node->last_alias_number) return nullptr;
+    node->last_alias_number = alias->serial_number;
+    return node;
+  }
+
   Context& context_;
 };
 

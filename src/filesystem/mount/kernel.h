@@ -52,10 +52,11 @@ struct AttributesReply {
   fs::Attributes attributes;
   Duration timeout = {};
 };
+// The kernel caches no name. With that of a file, it would give ENOTDIR without a request for a
+// path through a directory that has replaced the file.
 struct EntryReply {
   FuseNodeId node_id = 0;
   AttributesReply inode;
-  Duration name_timeout = {};
 };
 struct OpenReply {
   HandleId handle_id = 0;
@@ -94,7 +95,8 @@ struct NodeLocation {
   // Relative to the mount point. It is empty if the node or an ancestor has lost its name.
   std::string path;
   bool is_regular_file = false;
-  // The node is open for reading, so a page can be locked by a fill that awaits its reply.
+  // The node is open, so a page can be locked by a fill that awaits its reply. posix_fadvise starts
+  // fills also through a write-only descriptor.
   bool has_readers = false;
 };
 

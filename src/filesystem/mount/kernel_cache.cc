@@ -8,6 +8,8 @@ namespace minitx::mount {
 namespace {
 
 constexpr Duration kReloadTimeout = std::chrono::milliseconds(100);
+constexpr Duration kForcedReplyTimeout = std::chrono::seconds(1);
+constexpr Duration kFillRetryDelay = std::chrono::milliseconds(10);
 
 // Returns whether the kernel can still change the node's attributes because of an earlier update.
 bool may_have_pending_reply(const Node& node) {
@@ -173,8 +175,10 @@ Task<fs::Attributes> KernelCache::drop_stale_pages(NodePointer node, fs::Attribu
     if (exposes_padding && node->readable_handle_count > 0) {
       co_await context_.clock.sleep_for(kPaddingGracePeriod);
     }
-    // A fill can have seen a truncation meanwhile.
-    if (node->inode->attributes.size < current.size) {
+    // A fill can have seen a truncation meanwhile, or have cached bytes that `current` would zero.
+    const uint64_t newest_size = node->inode->attributes.size;
+    if (newest_size < current.size ||
+        (newest_size > current.size && current.size < kernel.max_size && kernel.page_version)) {
       current = node->inode->attributes;
     } else if (kernel.padding_offset >= current.size) {
       co_return current;
@@ -218,8 +222,10 @@ Task<bool> KernelCache::fetch_attributes(NodePointer node, const Request* lock_h
   if (!kernel.is_outdated()) co_return true;
   // Under the precondition, a verified reply has the effect of a forced one.
   const uint64_t reply_count = ++kernel.forced_reply_count;
-  const bool is_fetched =
-      co_await context_.kernel.fetch_attributes(context_.nodes.get_location(*node));
+  NodeLocation location = context_.nodes.get_location(*node);
+  // A helper that uses the path would wait for that lookup, which waits for this task.
+  if (node->renaming_lookup_count > 0) location.path.clear();
+  const bool is_fetched = co_await context_.kernel.fetch_attributes(location);
   if (!is_fetched || (lock_holder != nullptr && lock_holder->has_reply())) {
     if (node->is_regular_file()) kernel.mark_outdated();
     co_return false;
@@ -252,6 +258,7 @@ Task<bool> KernelCache::correct_under_lock(const Request& lock_holder, NodePoint
 
 Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) {
   KernelInode& kernel = node->kernel;
+  const uint64_t file_size = node->inode->attributes.size;
 
   // The end of a write would raise the size again. A reload shows that the write has finished.
   const std::function<bool()> is_write_finished = [&] {
@@ -262,7 +269,7 @@ Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) 
     start_reload(node);
   }
   co_await context_.clock.wait_until(is_write_finished, kReloadTimeout);
-  if (!is_write_finished() || node->inode->attributes.size != size) co_return false;
+  if (!is_write_finished() || node->inode->attributes.size != file_size) co_return false;
   // A running correction to this size stays valid.
   if (size != kernel.attributes.size || !kernel.is_outdated()) kernel.mark_outdated();
   kernel.attributes.size = std::min(kernel.attributes.size, size);
@@ -279,35 +286,62 @@ Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) 
   const std::function<bool()> is_decided = [&] {
     // After a further change of the size, both fetches can wait.
     return results->contains(true) || results->size() == kFetchCount ||
-           node->inode->attributes.size != size;
+           node->inode->attributes.size != file_size;
   };
   co_await context_.clock.wait_until(is_decided, context_.options.timeout);
   co_return results->contains(true);
+}
+
+// A new size inside a cached page zeroes the rest of that page, even while a splice holds it. So no
+// page may be readable across a size that the kernel is yet to get.
+std::optional<uint64_t> KernelCache::find_fill_limit(const KernelInode& kernel,
+                                                     const fs::ReadResult& result, uint64_t offset,
+                                                     size_t length) {
+  const uint64_t pending_size = kernel.attributes.size;
+  if (pending_size < kernel.get_size_limit() && offset < pending_size &&
+      pending_size < offset + result.data.size()) {
+    return pending_size;
+  }
+  if (result.data.size() == length) return std::nullopt;
+  // The kernel lowers its size to the end of a short fill, or else serves the padding as data. If
+  // the file ends in an earlier page, that page must be dropped before the kernel gets the exact
+  // size.
+  return offset + result.data.size();
 }
 
 Task<Bytes> KernelCache::read_pages(NodePointer node, uint64_t offset, size_t length) {
   KernelInode& kernel = node->kernel;
   SharedInode& inode = *node->inode;
   if (!kernel.page_version) kernel.page_version = inode.attributes.data_version;
+  const Clock::Time deadline = context_.clock.get_time() + kForcedReplyTimeout;
   while (true) {
     const Clock::Time start_time = context_.clock.get_time();
     fs::ReadResult result = co_await context_.library.read(node->get_inode_id(), offset, length);
     const Observation observed = {result.attributes, start_time};
     inode.record_attributes(observed, context_.clock.get_time());
-    if (result.data.size() == length) co_return std::move(result.data);
-    // The kernel lowers its size to the end of a short fill, or else serves the padding as data.
-    const uint64_t size = result.attributes.size;
-    if (size < inode.attributes.size) continue;
-    if (size < kernel.max_size) {
+    const std::optional<uint64_t> limit = find_fill_limit(kernel, result, offset, length);
+    if (!limit) co_return std::move(result.data);
+    const uint64_t size = *limit;
+    const uint64_t file_size = result.attributes.size;
+    if (file_size < inode.attributes.size) continue;
+    if (size < kernel.get_size_limit()) {
       const bool is_lowered = co_await lower_size_during_fill(node, size);
+      // The kernel discards each fetch until the caller of a truncation has applied its reply.
+      const bool awaits_reply = size < kernel.unapplied_size && start_time < deadline;
       context_.requests.start_background_task(discard_result(apply_attributes(node, observed)));
-      if (size != inode.attributes.size || (is_lowered && size < kernel.attributes.size)) continue;
-      if (!is_lowered && size < kernel.max_size) {
+      if (file_size != inode.attributes.size || (is_lowered && size < kernel.attributes.size))
+        continue;
+      if (!is_lowered && size < kernel.get_size_limit()) {
+        if (awaits_reply) {
+          co_await context_.clock.sleep_for(kFillRetryDelay);
+          continue;
+        }
         co_return fs::make_errno(ESTALE, "inode_number={} was truncated: size={} kernel_size={}",
-                                 node->get_inode_id().number, size, kernel.max_size);
+                                 node->get_inode_id().number, size, kernel.get_size_limit());
       }
     }
-    kernel.padding_offset = std::min(kernel.padding_offset, size);
+    kernel.padding_offset = std::min({kernel.padding_offset, size, file_size});
+    result.data.resize(size - offset);
     co_return std::move(result.data);
   }
 }
@@ -319,6 +353,9 @@ AttributesReply KernelCache::make_attributes_reply(Node& node,
   if (node.is_directory()) return {attributes};
   if (context_.options.cache_timeout > Duration::zero() && node.lookup_count > 0) {
     node.kernel.has_unexpired_attributes = true;
+    node.inode->cache_deadline =
+        context_.clock.get_time() +
+        std::min<Duration>(context_.options.cache_timeout, std::chrono::years(10));
     node.inode->watched_node_ids.insert(node.id);
   }
   return {attributes, context_.options.cache_timeout};

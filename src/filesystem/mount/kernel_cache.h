@@ -76,6 +76,11 @@ class KernelCache {
   Task<bool> correct_under_lock(const Request& lock_holder, NodePointer node);
   // Lowers the kernel's size while a fill has a page locked. Returns false if that fails.
   Task<bool> lower_size_during_fill(NodePointer node, uint64_t size);
+  // Returns the size that the kernel must have before it gets `result`, or std::nullopt if any will
+  // do.
+  static std::optional<uint64_t> find_fill_limit(const KernelInode& kernel,
+                                                 const fs::ReadResult& result, uint64_t offset,
+                                                 size_t length);
   // Finishes the reload that the node needs, if any.
   Task<> reload_attributes(NodePointer node);
   void start_reload(const NodePointer& node);

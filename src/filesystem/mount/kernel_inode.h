@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 
 #include "minitx/fs/types.h"
 
@@ -25,6 +26,8 @@ struct KernelInode {
   bool is_outdated() const { return applied_reply_count < correcting_reply_count; }
   bool needs_reload() const { return applied_reply_count < requested_reply_count; }
   bool has_unapplied_reply() const { return applied_reply_count < forced_reply_count; }
+  // Returns a bound of the kernel's size that also holds before the end of the inode lock.
+  uint64_t get_size_limit() const { return std::max(max_size, unapplied_size); }
   // Returns whether `offset` can be the size that the kernel has used for an append.
   bool may_be_size(uint64_t offset) const { return min_size <= offset && offset <= max_size; }
   // Like may_be_size, but false for most values between the sizes that the kernel has had. A page
@@ -61,14 +64,16 @@ struct KernelInode {
   }
   // Call at the arrival of a request that the kernel sends under the inode lock.
   void record_locked_request() {
-    applied_reply_count = forced_reply_count;
+    record_applied_reply(forced_reply_count);
     write_end_offset = 0;
   }
   void record_applied_reply(uint64_t count) {
     applied_reply_count = std::max(applied_reply_count, count);
+    if (!has_unapplied_reply()) unapplied_size = 0;
   }
   void record_forced_reply() {
     ++forced_reply_count;
+    unapplied_size = get_size_limit();
     min_size = max_size = attributes.size;
     list_size(attributes.size);
   }
@@ -84,6 +89,8 @@ struct KernelInode {
   // The bounds of the sizes that the kernel has had since it last released the inode lock.
   uint64_t min_size = attributes.size;
   uint64_t max_size = attributes.size;
+  // The kernel keeps a size up to this one until it applies the forced replies. Otherwise 0.
+  uint64_t unapplied_size = 0;
   absl::InlinedVector<uint64_t, 2> listed_sizes = {attributes.size};
   bool has_unlisted_sizes = false;
   // The size that the last write or allocation sets, while the kernel may not have finished that
@@ -102,8 +109,9 @@ struct KernelInode {
   // The kernel may not have the size of `attributes` yet.
   bool is_being_raised = false;
   bool has_unexpired_attributes = false;
-  // The offset and the resulting data version of the last write that reached the end of the file.
-  std::pair<uint64_t, uint64_t> last_extension = {kNoOffset, 0};
+  // The offset, and the resulting size and data version, of the last write that reached the end of
+  // the file.
+  std::tuple<uint64_t, uint64_t, uint64_t> last_extension = {kNoOffset, 0, 0};
 };
 
 }  // namespace minitx::mount

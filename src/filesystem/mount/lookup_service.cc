@@ -5,6 +5,7 @@ namespace minitx::mount {
 Task<NodePointer> LookupService::add_node(Name name, Observation observed) {
   co_await evictor_.limit_node_count();
   while (true) {
+    const NodePointer named_node = context_.nodes.find_node(name);
     NodePointer node = context_.nodes.record_name(name, observed.attributes);
     if (++node->lookup_count == 1) {
       // The kernel has no inode to correct, and a helper that uses a path would wait for this
@@ -12,7 +13,10 @@ Task<NodePointer> LookupService::add_node(Name name, Observation observed) {
       node->inode->record_attributes(observed, context_.clock.get_time());
       node->kernel.reset_attributes(node->inode->attributes);
     }
+    const bool is_renamed = node != named_node;
+    if (is_renamed) ++node->renaming_lookup_count;
     const auto applied = co_await cache_.apply_attributes(node, observed).capture();
+    if (is_renamed) --node->renaming_lookup_count;
     if (applied.ok() && !node->is_retired) co_return node;
     references_.drop_lookups(node, 1);
     if (!applied.ok()) co_return applied.error();
@@ -20,12 +24,7 @@ Task<NodePointer> LookupService::add_node(Name name, Observation observed) {
 }
 
 EntryReply LookupService::make_entry_reply(Node& node) const {
-  // The kernel may cache only a name that FUSE_OPEN validates, and that request does not show the
-  // rest of its path. The repetition of an open must not fail another validation.
-  const bool is_cacheable = node.is_regular_file() && !open_retries_.expects_retry(node.name);
-  const Duration name_timeout = is_cacheable ? context_.options.cache_timeout : Duration::zero();
-  if (name_timeout > Duration::zero()) node.is_name_cached = true;
-  return {node.id, cache_.make_attributes_reply(node, node.kernel.attributes), name_timeout};
+  return {node.id, cache_.make_attributes_reply(node, node.kernel.attributes)};
 }
 
 Task<> LookupService::send_entry(Request& request, Name name, fs::Attributes attributes,
@@ -47,7 +46,26 @@ Task<> LookupService::reply_from_parent(std::shared_ptr<Request*> request, fs::I
       context_.nodes.find_node(name) == node &&
       (*request)->send_reply(EntryReply{node->id, {node->kernel.attributes}})) {
     ++node->lookup_count;
+    walks_.record_shared_node((*request)->get_caller(), node->id);
+    walks_.record_wait((*request)->get_caller(), (*request)->get_wait_duration());
   }
+  co_return kDone;
+}
+
+Task<> LookupService::reply_from_cache(Request& request, fs::InodeId directory, Name name) {
+  const NodePointer node = context_.nodes.find_node(name);
+  const auto is_cached = [&] {
+    return node && node->is_regular_file() && node->kernel.has_unexpired_attributes &&
+           !node->is_retired && context_.clock.get_time() < node->inode->cache_deadline &&
+           context_.nodes.find_node(name) == node && !open_retries_.expects_retry(name) &&
+           !context_.requests.has_abandoned_update(node->get_inode_id().generation);
+  };
+  if (!is_cached()) co_return kDone;
+  const auto inode = co_await context_.library.resolve_name(directory, name.name).capture();
+  if (!inode.ok() || *inode != node->get_inode_id() || !is_cached()) co_return kDone;
+  const Duration timeout = node->inode->cache_deadline - context_.clock.get_time();
+  if (request.send_reply(EntryReply{node->id, {node->kernel.attributes, timeout}}))
+    ++node->lookup_count;
   co_return kDone;
 }
 
@@ -59,6 +77,12 @@ Task<fs::Attributes> LookupService::find_inode(Request& request, fs::InodeId dir
   const auto found = co_await context_.file_system.lookup(directory, name.name).capture();
   *waiting_request = nullptr;
   if (request.has_reply()) co_return fs::make_errno(EINTR, "the lookup has a reply");
+  if (found.ok() || found.error().number == ENOENT) {
+    const NodePointer node = context_.nodes.find_node(name);
+    if (node && node->is_directory() && (!found.ok() || found->inode != node->get_inode_id())) {
+      moves_.record_lost_name(node);
+    }
+  }
   if (found.ok()) co_return *found;
   if (found.error().number == ENOENT) context_.nodes.remove_name(name);
   // ENOENT is right only if it is the directory that does not exist.
@@ -82,11 +106,12 @@ Task<std::string> LookupService::retain_inode(Name name, fs::InodeId inode) {
   co_return std::string();
 }
 
-Task<> LookupService::check_shared_node(Name name, fs::Attributes found) {
+Task<> LookupService::check_shared_node(Caller caller, Name name, fs::Attributes found) {
   NodeTable& nodes = context_.nodes;
   const NodePointer node = nodes.find_shared_node(found.inode);
   // The kernel itself repeats a rename that finds one directory in two parents.
   if (!node || node->name == name || !nodes.has_name(*node) ||
+      !walks_.may_have_found(caller, *node) ||
       (node->is_directory() ? node->name.parent_id != name.parent_id : found.link_count > 1)) {
     co_return kDone;
   }
@@ -105,9 +130,14 @@ Task<> LookupService::look_up(Request& request, Name name) {
   RequestTable& requests = context_.requests;
   const NodePointer parent = context_.nodes.get_node(name.parent_id);
   const fs::InodeId directory = parent->get_inode_id();
-  open_retries_.record_path_walk(request.get_caller());
+  const Caller& caller = request.get_caller();
+  walks_.record_lookup(caller);
+  walks_.limit_timeout(request);
+  co_await moves_.restore_path(parent, name);
   co_await moves_.finish_moves(request, parent, name.name);
   co_await requests.wait_for_abandoned_updates(make_entry_key(directory, name.name));
+  co_await reply_from_cache(request, directory, name);
+  if (request.has_reply()) co_return kDone;
   while (true) {
     const Clock::Time start_time = context_.clock.get_time();
     const fs::Attributes found = co_await find_inode(request, directory, name);
@@ -118,9 +148,12 @@ Task<> LookupService::look_up(Request& request, Name name) {
     fs::Result<std::string> link_target = co_await retain_inode(name, found.inode).capture();
     if (request.has_reply()) co_return kDone;
     if (link_target.ok()) {
-      co_await check_shared_node(name, found);
+      co_await check_shared_node(caller, name, found);
       if (S_ISDIR(found.mode)) co_await moves_.prevent_cycle(request, parent, found.inode);
-      co_return co_await send_entry(request, std::move(name), found, *std::move(link_target));
+      co_await send_entry(request, std::move(name), found, *std::move(link_target));
+      const NodePointer node = context_.nodes.find_shared_node(found.inode);
+      if (node) walks_.record_shared_node(caller, node->id);
+      co_return kDone;
     }
     if (link_target.error().number != ESTALE) co_return link_target.error();
     co_await open_retries_.delay_next_attempt(start_time);

@@ -7,17 +7,19 @@
 #include "mount/kernel_cache.h"
 #include "mount/node_evictor.h"
 #include "mount/open_retries.h"
+#include "mount/path_walks.h"
 
 namespace minitx::mount {
 
 class LookupService {
  public:
   LookupService(Context& context, KernelCache& cache, InodeReferences& references,
-                OpenRetries& open_retries, DirectoryMoves& moves)
+                OpenRetries& open_retries, PathWalks& walks, DirectoryMoves& moves)
       : context_(context),
         cache_(cache),
         references_(references),
         open_retries_(open_retries),
+        walks_(walks),
         moves_(moves) {}
 
   Task<> look_up(Request& request, Name name);
@@ -30,6 +32,8 @@ class LookupService {
                     std::string link_target);
 
  private:
+  // Replies if `name` still names its node, and that has cached attributes.
+  Task<> reply_from_cache(Request& request, fs::InodeId directory, Name name);
   Task<fs::Attributes> find_inode(Request& request, fs::InodeId directory, Name name);
   // Fetches what later requests of the system call need, even if another mount frees the inode
   // before them. Returns the target of a symbolic link.
@@ -38,12 +42,13 @@ class LookupService {
   // directory does not wait for that directory's node. `*request` is null once that wait has ended.
   Task<> reply_from_parent(std::shared_ptr<Request*> request, fs::InodeId directory, Name name);
   // Fails with ESTALE if the node of `found` has another name, and both may belong to one rename.
-  Task<> check_shared_node(Name name, fs::Attributes found);
+  Task<> check_shared_node(Caller caller, Name name, fs::Attributes found);
 
   Context& context_;
   KernelCache& cache_;
   InodeReferences& references_;
   OpenRetries& open_retries_;
+  PathWalks& walks_;
   DirectoryMoves& moves_;
   NodeEvictor evictor_ = NodeEvictor(context_);
 };

@@ -10,7 +10,7 @@ namespace minitx::mount {
 
 struct MountOptions {
   std::string mount_point;
-  // How long the kernel may use the names and attributes of files without asking. With 0, each
+  // How long the kernel may use the attributes of files without asking. With 0, each
   // system call sees the changes of other mounts.
   Duration cache_timeout = Duration::zero();
   // A system call that waits this long for a node fails with EIO.

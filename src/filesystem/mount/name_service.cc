@@ -172,7 +172,7 @@ Task<bool> NameService::run_removal(Request& request, fs::RemovalTask removal,
   }
   if (!removed.ok()) co_return removed.error();
   if (target.node) {
-    target.node->is_name_cached = false;
+    target.node->inode->cache_deadline = {};
     // The link count of the other names has changed.
     for (const FuseNodeId id : target.node->inode->watched_node_ids) {
       if (id != target.node->id) context_.kernel.expire_attributes(id);
@@ -193,6 +193,8 @@ Task<> NameService::remove_name(Request& request, Name name, bool expects_direct
 }
 
 Task<> NameService::move_name(Request& request, Name old_name, Name new_name, unsigned flags) {
+  walks_.limit_timeout(request, PathWalks::kMinUpdateTimeout);
+  walks_.finish_call(request.get_caller());
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return fs::make_errno(EINVAL, "unsupported flags={}", flags);
   }
@@ -207,6 +209,7 @@ Task<> NameService::move_name(Request& request, Name old_name, Name new_name, un
       flags == 0 ? fs::RenameMode::kReplace : fs::RenameMode::kNoReplace, source_check,
       make_removal_check(request, target));
   const bool is_delivered = co_await run_removal(request, std::move(removal), target);
+  if (source.node) source.node->inode->cache_deadline = {};
   if (is_delivered && source.node && source.node->lookup_count > 0) {
     context_.nodes.set_name(*source.node, target.name);
   }

@@ -12,10 +12,11 @@ namespace minitx::mount {
 class NameService {
  public:
   NameService(Context& context, InodeReferences& references, OpenRetries& open_retries,
-              LookupService& lookups, FileService& files)
+              PathWalks& walks, LookupService& lookups, FileService& files)
       : context_(context),
         references_(references),
         open_retries_(open_retries),
+        walks_(walks),
         lookups_(lookups),
         files_(files) {}
 
@@ -52,6 +53,7 @@ class NameService {
   Context& context_;
   InodeReferences& references_;
   OpenRetries& open_retries_;
+  PathWalks& walks_;
   LookupService& lookups_;
   FileService& files_;
 };

@@ -34,6 +34,8 @@ struct SharedInode {
 
   fs::Attributes attributes;
   Clock::Time record_time = Clock::Time::min();
+  // Until this time, a lookup may answer from `attributes`.
+  Clock::Time cache_deadline;
   std::string link_target;
   uint64_t node_count = 0;
   // The nodes that are open or have unexpired attributes, and so must follow the other nodes.
@@ -58,6 +60,10 @@ struct Node {
   // After a move of a directory by another mount, the names that its dentry may still have.
   std::vector<Name> former_names;
   uint64_t move_count = 0;
+  // The NodeAlias::serial_number of the last lookup through an alias.
+  uint64_t last_alias_number = 0;
+  // The running lookups that have given the node a name for which the kernel has no dentry yet.
+  uint32_t renaming_lookup_count = 0;
   KernelInode kernel;
   uint64_t lookup_count = 0;
   // The nodes whose `name` is in this directory.
@@ -67,8 +73,8 @@ struct Node {
   uint32_t writable_handle_count = 0;
   // The handle of FUSE_CREATE, until a request shows that its open has returned. Otherwise 0.
   HandleId creating_handle_id = 0;
-  // The kernel may open the node by `name` without a lookup.
-  bool is_name_cached = false;
+  // A lookup without a thread id has returned this shared node.
+  bool has_anonymous_lookup = false;
   // The kernel's inode could not be corrected, so the next lookup of `name` returns a new node.
   bool is_retired = false;
 };

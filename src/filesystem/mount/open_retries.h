@@ -18,18 +18,6 @@ class OpenRetries {
   void expect_retry(const Name& name) { name_deadlines_[name] = make_deadline(); }
   bool expects_retry(const Name& name) const { return name_deadlines_.contains(name); }
 
-  // These three functions recognize the repetition of an open through /proc, which uses no name:
-  // its thread opens the same node again, with no request about a directory in between.
-  void record_refusal(const Caller& caller, FuseNodeId node_id) {
-    if (caller.thread_id == kUnknownThreadId) return;
-    refusals_[caller.thread_id] = {node_id, make_deadline()};
-  }
-  void record_path_walk(const Caller& caller) { refusals_.erase(caller.thread_id); }
-  bool take_refusal(const Caller& caller, FuseNodeId node_id) {
-    const auto entry = refusals_.extract(caller.thread_id);
-    return entry && entry.mapped().node_id == node_id;
-  }
-
   // Keeps the inode open until release_inode, or for a timeout if the lookup was not an open's.
   Task<> hold_inode(fs::InodeId inode) {
     const fs::OpenOptions options;
@@ -46,7 +34,6 @@ class OpenRetries {
   void erase_expired_retries() {
     const Clock::Time now = context_.clock.get_time();
     absl::erase_if(name_deadlines_, [now](const auto& entry) { return entry.second <= now; });
-    absl::erase_if(refusals_, [now](const auto& entry) { return entry.second.deadline <= now; });
     std::erase_if(holds_, [&](const auto& entry) {
       if (entry.second.deadline > now) return false;
       references_.start_close(entry.second.inode, fs::OpenAccess::kRead);
@@ -64,10 +51,6 @@ class OpenRetries {
   }
 
  private:
-  struct Refusal {
-    FuseNodeId node_id = 0;
-    Clock::Time deadline;
-  };
   struct Hold {
     fs::InodeId inode;
     Clock::Time deadline;
@@ -78,7 +61,6 @@ class OpenRetries {
   Context& context_;
   InodeReferences& references_;
   absl::flat_hash_map<Name, Clock::Time> name_deadlines_;
-  absl::flat_hash_map<ThreadId, Refusal> refusals_;
   std::multimap<uint64_t, Hold> holds_;  // By generation.
 };
 

@@ -183,6 +183,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
 void add_file_operations(fuse_lowlevel_ops& operations) {
   static constexpr auto kFiles = &Server::files;
   operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    get_session_data(request).kernel.record_open(request, node);
     if (serve_helper_open(request)) return;
     dispatch(request, kFiles, &FileService::open_file, node, file->flags);
   };

@@ -59,6 +59,9 @@ class Request {
   void record_other_effect() { has_other_effect_ = true; }
   // Returns whether an update since begin_update has committed or still can.
   bool may_have_updated() const { return get_update_state() != fs::Cancellation::State::kNoEffect; }
+  // Counts `duration` as a part of the request's wait for a node.
+  void shorten_timeout(Duration duration) { wait_start_time_ -= duration; }
+  Duration get_wait_duration() const { return clock_.get_time() - wait_start_time_; }
   void restart_timeout() { wait_start_time_ = clock_.get_time(); }
   // `handler` is called once if the request has no reply after 500 ms.
   void set_delay_handler(std::function<void()> handler) { delay_handler_ = std::move(handler); }

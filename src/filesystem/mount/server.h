@@ -33,6 +33,7 @@ struct Server {
     }
     context.requests.abandon_requests(context.options.timeout);
     open_retries.erase_expired_retries();
+    walks.erase_expired_walks();
     moves.erase_expired_retries();
     locks.remove_expired_markers();
     files.poll_files();
@@ -42,16 +43,17 @@ struct Server {
   KernelCache cache = KernelCache(context);
   InodeReferences references = InodeReferences(context);
   OpenRetries open_retries = {context, references};
+  PathWalks walks = PathWalks(context);
   DirectoryMoves moves = DirectoryMoves(context);
 
   HelperService helpers = HelperService(context);
-  AttributeService attributes = {context, cache, references, open_retries, moves};
+  AttributeService attributes = {context, cache, references, walks, moves};
   XattrService xattrs = XattrService(context);
   DirectoryService directories = DirectoryService(context);
   LockService locks = {context, cache};
   FileService files = {context, cache, references, open_retries, locks};
-  LookupService lookups = {context, cache, references, open_retries, moves};
-  NameService names = {context, references, open_retries, lookups, files};
+  LookupService lookups = {context, cache, references, open_retries, walks, moves};
+  NameService names = {context, references, open_retries, walks, lookups, files};
 };
 
 }  // namespace minitx::mount

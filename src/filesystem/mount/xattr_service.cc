@@ -44,9 +44,9 @@ fs::UpdateOptions make_permission_check(const Request& request, const KernelInod
 
 }  // namespace
 
-fs::Error XattrService::translate_error(const NodePointer& node, fs::Error error) const {
+fs::Error XattrService::translate_error(const NodePointer& node, fs::Error error) {
   const bool is_open_file = node->is_regular_file() && node->handle_count > 0;
-  if (context_.is_removal_race(error) && !is_open_file) error.number = ENOENT;
+  if (Context::is_removal_race(error) && !is_open_file) error.number = ENOENT;
   if (error.number == EAGAIN) error.number = ESTALE;
   return error;
 }
@@ -99,6 +99,7 @@ Task<> XattrService::update_xattr(Request& request, FuseNodeId node_id, std::str
   co_await context_.requests.begin_update(request, inode);
   const fs::Result<> updated =
       co_await context_.library.update_xattr(inode, name, value, mode, options).capture();
+  node->inode->cache_deadline = {};
   if (!updated.ok()) co_return translate_error(node, updated.error());
   request.send_success();
   co_return kDone;

@@ -22,7 +22,7 @@ class XattrService {
  private:
   // Turns the ESTALE of an inode that another mount has freed since its lookup into ENOENT, and the
   // EAGAIN of changed permissions into ESTALE, after which the kernel checks them again.
-  fs::Error translate_error(const NodePointer& node, fs::Error error) const;
+  static fs::Error translate_error(const NodePointer& node, fs::Error error);
 
   Context& context_;
 };

@@ -67,7 +67,7 @@ void register_mount_command(CLI::App& parent) {
   command.add_flag("--sync")->description("Has no effect: each change is durable when it returns");
   add_duration_option(
       command, "--cache-timeout", options->cache_timeout,
-      "Let the kernel cache names and attributes, hiding other mounts' changes for this long");
+      "Let the kernel cache the attributes of files, hiding other mounts' changes for this long");
   add_duration_option(command, "--timeout", options->timeout,
                       "Wait for an unavailable node, before EIO");
   add_duration_option(command, "--client-timeout", options->client_timeout,

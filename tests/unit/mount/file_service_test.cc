@@ -150,12 +150,16 @@ TEST_F(FileServiceTest, OnlyATruncationToASizeThatTheKernelMayHaveIsRefused) {
   }
 }
 
-TEST_F(FileServiceTest, AnOpenValidatesACachedName) {
+TEST_F(FileServiceTest, ALookupValidatesTheNameOfAFileWithCachedAttributes) {
   options_.cache_timeout = 1s;
   ASSERT_EQ(get_node_id(), node_id_);
+  run_task(fs_->append(file_, "new"));
+  EXPECT_EQ(std::get<EntryReply>(look_up("file")).inode.attributes.size, 3);
+  run_for(1s);
+  EXPECT_EQ(std::get<EntryReply>(look_up("file")).inode.attributes.size, 6);
   run_task(fs_->rename(root_, "file", root_, "previous"));
-  create_file(root_, "file");
-  EXPECT_EQ(get_error_number(try_open(node_id_, O_RDONLY)), ESTALE);
+  const fs::InodeId replacement = create_file(root_, "file");
+  EXPECT_EQ(std::get<EntryReply>(look_up("file")).inode.attributes.inode, replacement);
 }
 
 TEST_F(FileServiceTest, TheRepetitionOfAnOpenSurvivesASecondRemoval) {

@@ -130,6 +130,30 @@ TEST_F(KernelCacheTest, AShortFillFirstLowersTheKernelsSize) {
   EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
 }
 
+TEST_F(KernelCacheTest, AShortFillChecksThatTheKernelHasAppliedATruncation) {
+  open_file(node_id_, O_RDONLY);
+  ASSERT_EQ(set_attributes(node_id_, {.changes = {.size = 1}}), 0);
+  ASSERT_EQ(kernel_.inodes[node_id_].size, 3);
+  EXPECT_EQ(std::get<Bytes>(fill_page(node_id_)), "o");
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
+}
+
+TEST_F(KernelCacheTest, AFillBeyondTheEndDropsTheLastPageBeforeTheKernelZeroesIt) {
+  run_task(fs_->truncate(file_, 9000));
+  open_file(node_id_, O_RDONLY);
+  fill_page(node_id_);
+  run_task(fs_->truncate(file_, 1));
+  kernel_.take_event_names();
+  kernel_.fetch_delay = 50ms;
+  const Call& fill = start_call(server_.files, &FileService::read_file, node_id_, 4096, 4096, true);
+  cluster_.run_for(25ms);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 4096);
+  EXPECT_EQ(std::get<Bytes>(wait_for_reply(fill)), "");
+  run_for(1s);
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("fetch", "fetch", "invalidate", "fetch"));
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
+}
+
 TEST_F(KernelCacheTest, AShortFillDuringARefusalCausesNoSecondRefusal) {
   open_file(node_id_, O_RDWR);
   run_task(fs_->truncate(file_, 1));

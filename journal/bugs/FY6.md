@@ -1,0 +1,13 @@
+# FY6: beside another mount's truncations, `sendfile` copied zeros that the file never had
+
+**Found by** an independent model-run test of the clients and the mount.
+
+**How it showed.** 2 to 3% of the copies of a log had zeros from an earlier end of the file to the end of that page.
+
+**Cause.** A lower size inside a cached page makes the kernel zero the rest of that page, even while a pipe holds it. A fill beyond the end lowered the size before the last page was dropped.
+
+**Fix.** Such a fill lowers the size only to its own offset. A fill across a size that the kernel is yet to get ends there. The script then found zeros in 0 of 1,288 copies.
+
+**Cost.** None.
+
+**Test.** `test_sendfile_beside_truncations_of_another_mount_returns_no_zeros`, `KernelCacheTest.AFillBeyondTheEndDropsTheLastPageBeforeTheKernelZeroesIt`.

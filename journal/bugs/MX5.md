@@ -1,0 +1,15 @@
+# MX5: after another mount's rename of a directory, `mkdir` of the new name gave `ESTALE`
+
+**Found by** an independent model-run test of the mount.
+
+**How it showed.** `tar` failed for an archive with that directory.
+
+**Cause.** Each lookup under the directory's lock counted as the second lookup of a rename. The kernel repeats a rename after `ESTALE`, but no `mkdir`.
+
+**Fix.** `PathWalks` records the shared nodes that a thread has found since its last permission check of a directory. Only a second lookup of such a node gives `ESTALE`.
+
+**What remains.** Outside the mount's PID namespace all threads have id 0, so the error stays after any such thread has looked up the old name. Without it, two equal renames could both succeed.
+
+**Cost.** None.
+
+**Test.** `test_a_new_name_of_a_directory_gives_eexist`.
