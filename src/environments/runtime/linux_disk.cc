@@ -41,6 +41,14 @@ Status make_open_error(std::string_view action, const std::string& path) {
   return {lacks_descriptor ? StatusCode::kResourceExhausted : status.code(), status.message()};
 }
 
+// Callers take kIoError of a read for damaged data, which only these values of errno indicate.
+Status classify_read_error(int error, const Status& status) {
+  const bool is_damage =
+      error == EIO || error == EBADMSG || error == EUCLEAN || error == ENODATA || error == EILSEQ;
+  if (is_damage || status.code() != StatusCode::kIoError) return status;
+  return {StatusCode::kFailedPrecondition, status.message()};
+}
+
 class LinuxFile : public File {
  public:
   LinuxFile(EventLoop& loop, WorkerPool& pool, DescriptorReserve& reserve, WriteRing* ring,
@@ -77,7 +85,10 @@ class LinuxFile : public File {
     while (!buffer.empty()) {
       const ssize_t size = pread(descriptor_.get(), buffer.data(), buffer.size(), offset);
       if (size < 0 && errno == EINTR) continue;
-      if (size < 0) return make_transfer_error("read", offset, buffer.size());
+      if (size < 0) {
+        const int error = errno;
+        return classify_read_error(error, make_transfer_error("read", offset, buffer.size()));
+      }
       offset += size;
       buffer = buffer.subspan(size);
       if (size == 0 || size % kDiskBlockBytes != 0) break;  // The end of the file.
@@ -221,7 +232,8 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
         reserve_.open_at(descriptor_, name.c_str(), access_flag_ | O_DIRECT | create_flag, owner_);
     struct stat attributes {};
     if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0) {
-      return make_open_error("open for direct I/O", path);
+      const int error = errno;
+      return classify_read_error(error, make_open_error("open for direct I/O", path));
     }
     return std::unique_ptr<File>(std::make_unique<LinuxFile>(loop_, pool_, reserve_, ring_.get(),
                                                              std::move(path), std::move(descriptor),

@@ -89,21 +89,21 @@ Status make_system_error(std::string_view action, std::string_view subject) {
                         : std::generic_category().message(error));
 }
 
-StatusOr<std::string> read_descriptor(int descriptor, std::string_view name) {
+StatusOr<std::string> read_descriptor(int descriptor, std::string_view name, size_t max_bytes) {
   std::string contents;
   std::array<char, 65536> buffer;
   while (const ssize_t length = read(descriptor, buffer.data(), buffer.size())) {
     if (length < 0) return make_system_error("read", name);
-    if (contents.size() + length > kMaxReadFileBytes) {
+    if (contents.size() + length > max_bytes) {
       return make_error(StatusCode::kInvalidArgument, "{} is too large: limit_bytes={}", name,
-                        kMaxReadFileBytes);
+                        max_bytes);
     }
     contents.append(buffer.data(), length);
   }
   return contents;
 }
 
-StatusOr<std::string> read_file(const std::string& path, uid_t* owner_id) {
+StatusOr<std::string> read_file(const std::string& path, uid_t* owner_id, size_t max_bytes) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return make_system_error("open", path);
   const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
@@ -112,7 +112,7 @@ StatusOr<std::string> read_file(const std::string& path, uid_t* owner_id) {
     if (fstat(descriptor, &attributes) != 0) return make_system_error("stat", path);
     *owner_id = attributes.st_uid;
   }
-  return read_descriptor(descriptor, path);
+  return read_descriptor(descriptor, path, max_bytes);
 }
 
 StatusOr<std::string> read_standard_input() {

@@ -16,11 +16,13 @@ Status make_system_error(std::string_view action, std::string_view subject);
 
 inline constexpr size_t kMaxReadFileBytes = size_t{256} << 20;
 
-// Also reads pipes and files under /proc. Fails beyond kMaxReadFileBytes.
+// Also reads pipes and files under /proc. Fails beyond `max_bytes`.
 // Sets `owner_id`, if given, to the owner of the file that was read, whatever `path` names by then.
-StatusOr<std::string> read_file(const std::string& path, uid_t* owner_id = nullptr);
+StatusOr<std::string> read_file(const std::string& path, uid_t* owner_id = nullptr,
+                                size_t max_bytes = kMaxReadFileBytes);
 // `name` is for the error message.
-StatusOr<std::string> read_descriptor(int descriptor, std::string_view name);
+StatusOr<std::string> read_descriptor(int descriptor, std::string_view name,
+                                      size_t max_bytes = kMaxReadFileBytes);
 // Like read_file, from the current position. Opening /dev/stdin would restart a regular file at
 // offset 0, and fails for a socket.
 StatusOr<std::string> read_standard_input();

@@ -38,7 +38,11 @@ void BackupJob::check_copiers() {
     refresh_addresses();
     return timer_.start_after(kCheckInterval, [this] { check_copiers(); });
   }
-  if (std::ranges::all_of(copiers_, &NodeCopier::is_cut_usable)) {
+  const auto has_common_cut = [&](const auto& copier) {
+    return copier->is_cut_usable() &&
+           copier->get_marker_digest() == copiers_.front()->get_marker_digest();
+  };
+  if (std::ranges::all_of(copiers_, has_common_cut)) {
     if (!has_data_loss()) return handler_.handle_result(make_catalog());
     return handler_.handle_result(make_error(
         StatusCode::kUnavailable,

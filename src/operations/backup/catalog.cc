@@ -30,7 +30,11 @@ std::string get_node_directory(const std::string& backup_directory, NodeId node_
 }
 
 uint64_t compute_backup_id(const Catalog& catalog) {
-  const std::string text = nlohmann::json(catalog).dump();
+  nlohmann::json json = catalog;
+  // Only a salvage has failure epoch 0. Its LSNs are hashes of the plan, and its time differs if
+  // the same plan is made again.
+  if (catalog.failure_epoch == 0) json.erase("time");
+  const std::string text = json.dump();
   return XXH3_64bits(text.data(), text.size()) | 1;
 }
 

@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "config/units.h"
 #include "node/state/records.h"
+#include "replica/fork_detector.h"
 
 namespace minitx {
 namespace {
@@ -69,6 +70,9 @@ void NodeCopier::restart_copy() {
   has_reached_cut_ = is_cut_usable_ = false;
   wait_start_time_.reset();
   votes_ = {};
+  digests_ = LogDigests();
+  catch_up_lsn_.reset();
+  is_history_unverified_ = false;
   last_data_lsn_ = 0;
   storage_.format({context_.cluster_id, node_id_}, [this](const Status& format_status) {
     if (!format_status.ok()) return handle_storage_failure(format_status);
@@ -86,7 +90,12 @@ void NodeCopier::restart_copy() {
 Status NodeCopier::finish_import() {
   received_lsn_ = get_last_lsn();
   if (storage_.get_checkpoint_lsn() == 0) return {};
-  return votes_.restore_snapshot(node_id_, storage_.get_snapshot());
+  ByteView log_state;
+  MINITX_RETURN_IF_ERROR(votes_.restore_snapshot(node_id_, storage_.get_snapshot(), &log_state));
+  ForkDetector detector(/*replica_id=*/0);
+  MINITX_RETURN_IF_ERROR(detector.restore_state(log_state));
+  digests_ = std::move(detector.get_digests());
+  return {};
 }
 
 void NodeCopier::set_cut(FailureEpoch epoch, NodeConfig node) {
@@ -95,6 +104,7 @@ void NodeCopier::set_cut(FailureEpoch epoch, NodeConfig node) {
   cut_epoch_ = epoch;
   has_reached_cut_ = is_cut_usable_ = false;
   received_lsn_ = get_last_lsn();
+  digests_.remove_after(received_lsn_);
   request_time_.reset();
   wait_start_time_.reset();
   phase_ = Phase::kCatchingUp;
@@ -127,6 +137,7 @@ void NodeCopier::send_request() {
   const bool accepts_log = needs_log() && storage_.get_write_status().ok();
   if (phase_ == Phase::kFailed || !(is_log_open() ? accepts_log : needs_piece)) return;
   if (!channel_.is_open()) {
+    is_history_unverified_ = is_log_open();
     replica_index_ %= node_.replicas.size();
     channel_.connect(context_.network, node_.replicas[replica_index_].address);
     channel_.send(Hello{.cluster_id = context_.cluster_id,
@@ -160,7 +171,8 @@ void NodeCopier::retry_request(const Status& reason) {
   if (reason.code() == StatusCode::kNotFound) {
     if (restart_count_++ < kMaxRestartCount) return restart_copy();
     return handle_storage_failure(make_error(StatusCode::kUnavailable,
-                                             "the copy has restarted restart_count={} times: {}",
+                                             "the copy has restarted restart_count={} times, as it "
+                                             "does if it is much slower than the node's writes: {}",
                                              kMaxRestartCount, error_.message()));
   }
   ++replica_index_;
@@ -188,6 +200,8 @@ void NodeCopier::handle_reply(const Refusal& refusal) {
 }
 
 void NodeCopier::handle_reply(const CheckpointPieceReply& reply) {
+  // The primary may drop the digest during a long copy.
+  if (received_checkpoint_bytes_ == 0) consistent_position_ = reply.consistent_position;
   checkpoint_bytes_ = reply.total_bytes;
   received_checkpoint_bytes_ += reply.piece.size();
   ++unwritten_piece_count_;
@@ -198,18 +212,37 @@ void NodeCopier::handle_reply(const CheckpointPieceReply& reply) {
   schedule_request();
 }
 
+Status NodeCopier::check_history(const LogPosition& primary_position) {
+  const LogPosition position = digests_.find_position(received_lsn_);
+  const bool was_unverified = std::exchange(is_history_unverified_, false);
+  const bool is_comparable = position.digest != 0 && primary_position.digest != 0;
+  if (is_comparable ? position == primary_position : !was_unverified || received_lsn_ == 0) {
+    return {};
+  }
+  return make_error(StatusCode::kNotFound,
+                    "the log may not continue the copy: lsn={:#x} digest={:08x} "
+                    "expected_digest={:08x}",
+                    received_lsn_, primary_position.digest, position.digest);
+}
+
 void NodeCopier::handle_reply(const PersistedLogReply& reply) {
+  if (const Status status = check_history(reply.previous_position); !status.ok()) {
+    return retry_request(status);
+  }
   for (const ByteView batch : reply.batches) {
     const Status status = append_until_cut(batch);
     if (status.code() == StatusCode::kNotFound) return retry_request(status);
     if (!status.ok()) return handle_storage_failure(status);
   }
   storage_.get_log().flush();
+  digests_.remove_before(get_last_lsn(), /*min_kept_count=*/0);
   if (!needs_log()) return handle_storage_progress();
   // A cut must not precede the changes that the fuzzy checkpoint already contains.
   const Lsn required_lsn = std::max(reply.persisted_lsn, storage_.get_consistent_lsn());
   const bool is_at_end = received_lsn_ >= required_lsn;
-  if (is_at_end && cut_epoch_ == 0) phase_ = Phase::kFollowing;
+  // A copy that is slower than the writes never reaches the current end of the log.
+  catch_up_lsn_ = std::min(catch_up_lsn_.value_or(required_lsn), required_lsn);
+  if (received_lsn_ >= *catch_up_lsn_ && cut_epoch_ == 0) phase_ = Phase::kFollowing;
   if (!is_at_end && !reply.batches.empty()) return schedule_request();
   if (phase_ == Phase::kFollowing) return schedule_request(kFollowInterval);
   if (const Status status = check_wait_timeout(); !status.ok()) {
@@ -255,6 +288,13 @@ Status NodeCopier::append_until_cut(ByteView batch) {
                       "the log lacks the checkpoint's last record: consistent_lsn={:#x}",
                       consistent_lsn);
   }
+  digests_.add_batch(batch);
+  if (are_different_digests(digests_.find_position(consistent_lsn).digest,
+                            consistent_position_.digest)) {
+    return make_error(StatusCode::kNotFound,
+                      "the log differs from the checkpoint's last record: consistent_lsn={:#x}",
+                      consistent_lsn);
+  }
   received_lsn_ = header.get_last_lsn();
   Lsn last_lsn = header.previous_lsn;
   std::ignore = visit_records(batch, [&](Lsn lsn, ByteView record) {
@@ -266,7 +306,10 @@ Status NodeCopier::append_until_cut(ByteView batch) {
       votes_.add_record_after_cut(record);
     } else if (failures && failures->start_epoch + failures->entries.size() >= cut_epoch_) {
       has_reached_cut_ = true;
-      is_cut_usable_ = failures->start_epoch + 1 == cut_epoch_;
+      // After a revert of the managers, another entry can have the marker's epoch.
+      is_cut_usable_ = failures->start_epoch + 1 == cut_epoch_ &&
+                       failures->entries.front().node_id == kMarkerNodeId;
+      if (is_cut_usable_) marker_digest_ = failures->entries.front().digest;
       wait_start_time_.reset();
       votes_.start_cut();
     } else {

@@ -8,6 +8,7 @@
 #include "backup/vote_tracker.h"
 #include "control/backup_messages.h"
 #include "protocol/message_channel.h"
+#include "replica/log_digests.h"
 #include "storage/storage.h"
 
 namespace minitx {
@@ -43,7 +44,7 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   enum class Phase : uint8_t {
     kCopyingCheckpoint,
     kCatchingUp,
-    // The copy has reached the end of the log, and keeps following it.
+    // The copy has reached `catch_up_lsn_`, and keeps following the log, which may grow faster.
     kFollowing,
     // The copy ends just before the record with the cut's failure entry, and is durable. If the
     // cut is usable, the outcome of each open vote is known.
@@ -63,6 +64,8 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   // Whether the copy ends at the cut with exactly the entries before it. If not, a new cut is
   // needed once the phase is kFollowing or kAtCut.
   bool is_cut_usable() const { return is_cut_usable_; }
+  // FailureEntry::digest of the marker. Precondition: the cut is usable.
+  uint64_t get_marker_digest() const { return marker_digest_; }
 
   // Whether CopyContext::later_failures has lost a record that this copier has received.
   bool has_lost_record() const { return context_.later_failures.is_lost(node_id_, last_data_lsn_); }
@@ -97,6 +100,8 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   void handle_reply(const CheckpointPieceReply& reply);
   void handle_reply(const PersistedLogReply& reply);
   void handle_reply(const Refusal& refusal);
+  // Fails with kNotFound unless the primary's log has the history of the copy.
+  Status check_history(const LogPosition& primary_position);
   Status append_until_cut(ByteView batch);
   // Called at the end of the persisted log, if it lacks a record that the backup needs.
   Status check_wait_timeout();
@@ -125,11 +130,20 @@ class NodeCopier final : private FailureOnlyStorageHandler {
   FailureEpoch cut_epoch_ = 0;
   bool has_reached_cut_ = false;
   bool is_cut_usable_ = false;
+  uint64_t marker_digest_ = 0;
   // The last record received. It exceeds the last LSN of the copy only after the cut.
   Lsn received_lsn_ = 0;
   // The last record received that does not start a ballot.
   Lsn last_data_lsn_ = 0;
   VoteTracker votes_;
+  // The end of the persisted log when the copy of the checkpoint had finished.
+  std::optional<Lsn> catch_up_lsn_;
+  // The digests from the last LSN of the copy up to `received_lsn_`.
+  LogDigests digests_;
+  // See CheckpointPieceReply.
+  LogPosition consistent_position_;
+  // The connection has neither sent the checkpoint nor passed check_history.
+  bool is_history_unverified_ = false;
 
   std::unique_ptr<Disk> disk_;
   Storage storage_;

@@ -49,9 +49,7 @@ Status copy_plain_file(Disk& source, const std::string& name, BlockingWriter& wr
 }
 
 // The copy verifies the checkpoint, which saves a separate pass over nearly the whole backup.
-Status copy_extent_file(Disk& source, BlockingWriter& writer) {
-  MirroredValue stored;
-  MINITX_ASSIGN_OR_RETURN(const Manifest manifest, read_manifest(source, stored));
+Status copy_extent_file(Disk& source, const Manifest& manifest, BlockingWriter& writer) {
   writer.begin_file(kExtentFileName);
   MINITX_RETURN_IF_ERROR(
       visit_extent_file(source, manifest, [&](uint64_t file_offset, AlignedBuffer& buffer) {
@@ -61,8 +59,8 @@ Status copy_extent_file(Disk& source, BlockingWriter& writer) {
   return writer.finish_file();
 }
 
-Status copy_directory(Disk& source, BlockingWriter& writer) {
-  MINITX_RETURN_IF_ERROR(copy_extent_file(source, writer));
+Status copy_directory(Disk& source, const Manifest& manifest, BlockingWriter& writer) {
+  MINITX_RETURN_IF_ERROR(copy_extent_file(source, manifest, writer));
   MINITX_ASSIGN_OR_RETURN(std::vector<std::string> names, source.list_files());
   std::erase(names, kExtentFileName);
   // The metadata is copied last, so no cluster accepts an interrupted copy.
@@ -76,9 +74,22 @@ Status copy_directory(Disk& source, BlockingWriter& writer) {
   return {};
 }
 
+// The backup's files may have been replaced since their verification, or during the copy.
+// `manifest` is the one with which the extents were verified.
+Status check_copy(const Catalog& catalog, NodeId node_id, const Manifest& manifest, Disk& disk) {
+  MirroredValue stored;
+  MINITX_ASSIGN_OR_RETURN(const Manifest copied_manifest, read_manifest(disk, stored));
+  if (encode_manifest(copied_manifest) != encode_manifest(manifest)) {
+    return make_error(StatusCode::kCorruption, "the manifest of node {} differs", node_id);
+  }
+  MINITX_ASSIGN_OR_RETURN(const NodeReport report,
+                          inspect_node_disk(disk, InspectionDepth::kWithoutExtents));
+  return check_cut(catalog, node_id, report);
+}
+
 // Sets `is_written` once it has locked the directory and found it empty.
-Status restore_replica(const std::string& backup_directory, const RestorePlan& plan,
-                       ClusterId cluster_id, const ClusterProcess& replica,
+Status restore_replica(const std::string& backup_directory, const Catalog& catalog,
+                       const RestorePlan& plan, ClusterId cluster_id, const ClusterProcess& replica,
                        const ByteCounter& count_bytes, bool& is_written) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   MINITX_ASSIGN_OR_RETURN(const auto source,
@@ -90,7 +101,13 @@ Status restore_replica(const std::string& backup_directory, const RestorePlan& p
   MINITX_RETURN_IF_ERROR(check_empty_directory(replica));
   is_written = true;
   BlockingWriter writer(*loop, *disk, make_wait_function(*loop), count_bytes);
-  MINITX_RETURN_IF_ERROR(copy_directory(*source, writer));
+  MirroredValue stored;
+  MINITX_ASSIGN_OR_RETURN(const Manifest manifest, read_manifest(*source, stored));
+  MINITX_RETURN_IF_ERROR(copy_directory(*source, manifest, writer));
+  if (const Status status = check_copy(catalog, *replica.node_id, manifest, *disk); !status.ok()) {
+    return make_error(status.code(), "backup_directory={} may have changed during the restore: {}",
+                      backup_directory, status.message());
+  }
   MINITX_RETURN_IF_ERROR(writer.store_mirrored_value(
       kRestoreSourceName, encode(RestoreSource{cluster_id, plan.backup_id})));
   std::optional<Status> result;
@@ -137,8 +154,9 @@ Status check_restore_target(const Catalog& catalog, const ClusterConfig& config,
   return {};
 }
 
-Status restore_replicas(const std::string& backup_directory, const RestorePlan& plan,
-                        ClusterId cluster_id, std::span<const ClusterProcess> replicas,
+Status restore_replicas(const std::string& backup_directory, const Catalog& catalog,
+                        const RestorePlan& plan, ClusterId cluster_id,
+                        std::span<const ClusterProcess> replicas,
                         const ProgressCallbacks& progress) {
   std::vector<SpaceDemand> demands;
   for (const ClusterProcess& replica : replicas) {
@@ -149,8 +167,8 @@ Status restore_replicas(const std::string& backup_directory, const RestorePlan& 
   std::deque<bool> is_written(replicas.size());
   Status status = run_parallel_jobs(
       replicas.size(), progress, [&](size_t index, const ByteCounter& count_bytes) {
-        return restore_replica(backup_directory, plan, cluster_id, replicas[index], count_bytes,
-                               is_written[index]);
+        return restore_replica(backup_directory, catalog, plan, cluster_id, replicas[index],
+                               count_bytes, is_written[index]);
       });
   for (size_t index = 0; index < replicas.size() && !status.ok(); ++index) {
     if (is_written[index]) std::ignore = remove_restored_files(replicas[index].data_directory);

@@ -16,9 +16,10 @@ Status check_restore_target(const Catalog& catalog, const ClusterConfig& config,
 
 // Durably fills the directory of each of `replicas`. An interrupted one lacks the metadata of
 // `cluster_id`, so its replica treats it as lost. The free space is checked first, and the extents
-// during the copy. After an error, the directories are empty again.
-Status restore_replicas(const std::string& backup_directory, const RestorePlan& plan,
-                        ClusterId cluster_id, std::span<const ClusterProcess> replicas,
+// during the copy. Each copy must match `catalog`. After an error, the directories are empty again.
+Status restore_replicas(const std::string& backup_directory, const Catalog& catalog,
+                        const RestorePlan& plan, ClusterId cluster_id,
+                        std::span<const ClusterProcess> replicas,
                         const ProgressCallbacks& progress);
 
 }  // namespace minitx

@@ -30,10 +30,10 @@ std::optional<AttemptRecord> decode_attempt_record(ByteView payload) {
 
 }  // namespace
 
-Status VoteTracker::restore_snapshot(NodeId node_id, ByteView snapshot) {
+Status VoteTracker::restore_snapshot(NodeId node_id, ByteView snapshot, ByteView* log_state) {
   DiscardingImage image;
   NodeState state(node_id, image);
-  MINITX_RETURN_IF_ERROR(state.restore_snapshot(snapshot));
+  MINITX_RETURN_IF_ERROR(state.restore_snapshot(snapshot, log_state));
   for (const auto& [attempt_id, vote] : state.get_open_votes()) open_votes_.insert(attempt_id);
   return {};
 }

@@ -15,7 +15,8 @@ namespace minitx {
 class VoteTracker {
  public:
   // Starts with the open votes of a checkpoint. Fails with kCorruption if `snapshot` is malformed.
-  Status restore_snapshot(NodeId node_id, ByteView snapshot);
+  // See NodeState::restore_snapshot for `log_state`.
+  Status restore_snapshot(NodeId node_id, ByteView snapshot, ByteView* log_state);
   // Call for each record of the copy, in log order.
   void add_copied_record(ByteView record);
 

@@ -13,7 +13,8 @@ struct SalvageSources {
   std::optional<std::string> backup_time;
 };
 
-// Checks each node against the catalog, and blocks meanwhile.
+// Checks each node against the catalog, and blocks meanwhile. A damaged or missing node is no
+// error.
 StatusOr<SalvageSources> load_backup_sources(const std::string& backup_directory);
 
 }  // namespace minitx

@@ -115,6 +115,7 @@ Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProces
                           const std::string& output_directory, const ProgressCallbacks& progress) {
   MINITX_RETURN_IF_ERROR(check_outside_sources(output_directory, processes));
   MINITX_RETURN_IF_ERROR(check_output_directory(plan, output_directory));
+  MINITX_RETURN_IF_ERROR(check_sources_unchanged(plan, processes));
   std::vector<const NodePlan*> nodes;
   std::vector<SpaceDemand> demands;
   for (const NodePlan* node : list_local_nodes(plan, processes)) {
@@ -146,13 +147,17 @@ Status check_sources_unchanged(const SalvagePlan& plan, std::span<const ClusterP
     const SourceReport& source = plan.sources[index];
     const ClusterProcess* process = find_process(processes, source.address);
     if (process == nullptr || process->is_manager()) return {};
-    const Status status = read_directory(process->data_directory, [&](Disk& disk) -> Status {
+    Status status = read_directory(process->data_directory, [&](Disk& disk) -> Status {
       MINITX_ASSIGN_OR_RETURN(const StoredCopy copy,
                               StoredCopy::open(disk, plan.cluster_id, *process->node_id));
       return copy.check_fingerprint(source.fingerprint);
     });
-    // A directory without a copy holds no update that the backup lacks.
-    return is_missing_copy(status) ? Status() : status;
+    if (!is_missing_copy(status)) return status;
+    if (source.fingerprint == 0) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "{} had a copy at its summary, and may have served since: {}; mount its "
+                      "disk, or plan again with --without {} if it is destroyed",
+                      process->get_name(), status.message(), source.address);
   });
 }
 

@@ -1,16 +1,22 @@
 #include "salvage/merged_evidence.h"
 
+#include <absl/strings/str_join.h>
+
 #include "base/errors.h"
+#include "config/address.h"
 #include "control/former_addresses.h"
 #include "control/quorum.h"
 #include "manager/membership_changes.h"
 #include "protocol/data_loss.h"
+#include "protocol/restore_marker.h"
 
 namespace minitx {
 namespace {
 
-Status index_sources(ClusterId cluster_id, std::span<const SourceSummary> summaries,
-                     MergedEvidence& merged) {
+using SourceMap = std::map<std::string, const SourceSummary*>;
+
+StatusOr<SourceMap> index_sources(ClusterId cluster_id, std::span<const SourceSummary> summaries) {
+  SourceMap sources;
   for (const SourceSummary& summary : summaries) {
     if (summary.cluster_id != cluster_id) {
       return make_error(StatusCode::kInvalidArgument,
@@ -18,35 +24,69 @@ Status index_sources(ClusterId cluster_id, std::span<const SourceSummary> summar
                         "expected_cluster_id={:016x}",
                         summary.address, summary.cluster_id, cluster_id);
     }
-    if (!merged.sources_by_address.emplace(summary.address, &summary).second) {
+    if (!sources.emplace(summary.address, &summary).second) {
       return make_error(StatusCode::kInvalidArgument, "two summaries have address={}",
                         summary.address);
     }
   }
-  return {};
+  return sources;
 }
 
-bool has_records_beyond(size_t node_count, const MergedEvidence& merged) {
-  return std::ranges::any_of(merged.sources_by_address, [&](const auto& item) {
+// Returns 0 if the source names no backup, or if only its restore markers do and they disagree.
+uint64_t find_backup_id(const SourceSummary& source) {
+  if (source.backup_id != 0) return source.backup_id;
+  const std::vector<uint64_t> backup_ids =
+      list_backup_ids(source.cluster_id, source.evidence.failure_entries.entries);
+  return std::set(backup_ids.begin(), backup_ids.end()).size() == 1 ? backup_ids.front() : 0;
+}
+
+// Returns 0 if no source names a backup.
+StatusOr<uint64_t> find_common_backup_id(const SourceMap& sources) {
+  std::map<uint64_t, std::vector<std::string>> addresses_by_id;
+  for (const auto& [address, source] : sources) {
+    if (const uint64_t backup_id = find_backup_id(*source)) {
+      addresses_by_id[backup_id].push_back(address);
+    }
+  }
+  if (addresses_by_id.empty()) return 0;
+  if (addresses_by_id.size() == 1) return addresses_by_id.begin()->first;
+  std::string groups;
+  for (const auto& [backup_id, addresses] : addresses_by_id) {
+    groups +=
+        fmt::format("\n  backup_id={:016x} addresses={}", backup_id, absl::StrJoin(addresses, ","));
+  }
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the sources were restored from different backups; pass --without with the "
+                    "addresses of all backups but one{}",
+                    groups);
+}
+
+bool has_records_beyond(size_t node_count, const SourceMap& sources) {
+  return std::ranges::any_of(sources, [&](const auto& item) {
     return item.second->node_id >= node_count && item.second->copy.get_last_lsn() != 0;
   });
 }
 
-// The stored memberships override cluster.toml, which may be older than the cluster.
-Status merge_nodes(const ClusterConfig& config, MergedEvidence& merged) {
+StatusOr<Membership> merge_stored_memberships(const SourceMap& sources) {
   Membership membership;
   std::set<uint64_t> merged_digests;
-  for (const auto& [address, source] : merged.sources_by_address) {
+  for (const auto& [address, source] : sources) {
     for (const Membership& stored : source->evidence.memberships) {
       if (stored.version == 0) continue;
       if (!merged_digests.insert(compute_membership_digest(stored)).second) continue;
       MINITX_ASSIGN_OR_RETURN(membership, merge_memberships(membership, stored));
     }
   }
+  return membership;
+}
+
+// The stored memberships override cluster.toml, which may be older than the cluster.
+void merge_nodes(const ClusterConfig& config, const Membership& membership,
+                 const SourceMap& sources, MergedEvidence& merged) {
   for (const NodeConfig& node : membership.nodes) merged.nodes.push_back({node});
   size_t node_count = count_uncanceled_nodes(config.nodes, membership);
   // cluster.toml also lists the planned nodes, which have no data.
-  if (!membership.planned_nodes.empty() && !has_records_beyond(membership.nodes.size(), merged)) {
+  if (!membership.planned_nodes.empty() && !has_records_beyond(membership.nodes.size(), sources)) {
     node_count = membership.nodes.size();
   }
   for (size_t index = merged.nodes.size(); index < node_count; ++index) {
@@ -54,7 +94,45 @@ Status merge_nodes(const ClusterConfig& config, MergedEvidence& merged) {
   }
   merged.manager_addresses =
       membership.managers.empty() ? list_manager_addresses(config.managers) : membership.managers;
-  return {};
+}
+
+// If only replaced replicas survive, all stored memberships are older than cluster.toml.
+void add_unknown_addresses(const ClusterConfig& config, const Membership& membership,
+                           const SourceMap& sources,
+                           const std::set<std::string>& destroyed_addresses,
+                           MergedEvidence& merged) {
+  std::vector<ClusterProcess> processes = list_processes(config);
+  for (const auto& [address, source] : sources) {
+    processes.push_back(
+        {.node_id = source->is_manager ? std::nullopt : std::optional(source->node_id),
+         .address = address});
+  }
+  // An address that only --without names may belong to any node.
+  for (const std::string& address : destroyed_addresses) {
+    if (!split_address(address).ok() ||
+        std::ranges::count(processes, address, &ClusterProcess::address) != 0) {
+      continue;
+    }
+    for (NodeId node_id = 0; node_id < membership.nodes.size(); ++node_id) {
+      processes.push_back({.node_id = node_id, .address = address});
+    }
+  }
+  for (const ClusterProcess& process : processes) {
+    if (process.is_manager() || *process.node_id >= membership.nodes.size()) continue;
+    if (check_unused_address(process.address, membership).ok()) {
+      merged.nodes[*process.node_id].unknown_addresses.insert(process.address);
+    }
+  }
+}
+
+// A primary has synced the start of its ballot before the managers append the entry. A copy without
+// that record is reverted, or its summary is outdated.
+void add_primary_watermark(const FailureEntry& entry, NodeEvidence& node) {
+  const std::vector<ReplicaConfig>& replicas = node.config.replicas;
+  const auto replica = std::ranges::find(replicas, entry.primary_address, &ReplicaConfig::address);
+  if (replica == replicas.end()) return;
+  Lsn& lsn = node.watermark_lsns[replica - replicas.begin()];
+  lsn = std::max(lsn, make_lsn(entry.ballot, 0));
 }
 
 void add_persisted_lsn(NodeId node_id, Lsn lsn, MergedEvidence& merged) {
@@ -103,10 +181,24 @@ void add_majority_records(NodeId node_id, MergedEvidence& merged) {
   }
 }
 
-bool is_persisted_lsn_final(NodeId node_id, const MergedEvidence& merged, size_t store_count) {
+// The move of a manager without etcd needs only a majority of each node, which stores the new list.
+bool is_manager_list_current(const MergedEvidence& merged) {
+  return std::ranges::any_of(merged.nodes, [](const NodeEvidence& node) {
+    const size_t count = std::ranges::count_if(node.sources, [&](const SourceSummary* source) {
+      return node.find_replica_index(*source) && source->copy.get_last_lsn() != 0;
+    });
+    return node.unknown_addresses.empty() &&
+           intersects_every_majority(count, node.config.replicas.size());
+  });
+}
+
+bool is_persisted_lsn_final(NodeId node_id, const MergedEvidence& merged, bool uses_etcd) {
+  if (!uses_etcd && !is_manager_list_current(merged)) return false;
+  const size_t store_count = uses_etcd ? 1 : merged.manager_addresses.size();
   const FailureEntry* entry = merged.failure_log.find_latest_entry(node_id);
   size_t count = 0;
   for (const auto& [address, source] : merged.sources_by_address) {
+    if (!uses_etcd && std::ranges::count(merged.manager_addresses, address) == 0) continue;
     count += entry != nullptr && node_id < source->finished_ballots.size() &&
              source->finished_ballots[node_id] == entry->ballot;
   }
@@ -129,11 +221,21 @@ std::optional<size_t> NodeEvidence::find_replica_index(const SourceSummary& sour
 }
 
 StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
-                                        std::span<const SourceSummary> summaries) {
-  MergedEvidence merged;
-  MINITX_RETURN_IF_ERROR(index_sources(config.cluster_id, summaries, merged));
-  MINITX_RETURN_IF_ERROR(merge_nodes(config, merged));
-  for (const auto& [address, source] : merged.sources_by_address) {
+                                        std::span<const SourceSummary> summaries,
+                                        const std::set<std::string>& destroyed_addresses) {
+  MINITX_ASSIGN_OR_RETURN(SourceMap witnesses, index_sources(config.cluster_id, summaries));
+  MergedEvidence merged{witnesses};
+  for (const std::string& address : destroyed_addresses) merged.sources_by_address.erase(address);
+  MINITX_ASSIGN_OR_RETURN(const uint64_t backup_id,
+                          find_common_backup_id(merged.sources_by_address));
+  std::erase_if(witnesses, [&](const auto& item) {
+    const uint64_t own_id = find_backup_id(*item.second);
+    return own_id != 0 && own_id != backup_id;
+  });
+  MINITX_ASSIGN_OR_RETURN(const Membership membership, merge_stored_memberships(witnesses));
+  merge_nodes(config, membership, witnesses, merged);
+  add_unknown_addresses(config, membership, witnesses, destroyed_addresses, merged);
+  for (const auto& [address, source] : witnesses) {
     // One list can have an entry twice, and merge_entries compares only with earlier calls.
     for (const FailureEntry& entry : source->evidence.failure_entries.entries) {
       MINITX_RETURN_IF_ERROR(merged.failure_log.merge_entries(0, {&entry, 1}));
@@ -142,6 +244,7 @@ StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
         source->node_id >= merged.nodes.size() && source->copy.get_last_lsn() == 0;
     if (source->is_manager || is_planned) continue;
     MINITX_RETURN_IF_ERROR(check_known_node(source->node_id, merged));
+    if (destroyed_addresses.contains(address)) continue;
     merged.nodes[source->node_id].sources.push_back(source);
   }
   for (const FailureEntry& entry : merged.failure_log.get_entries_after(0)) {
@@ -149,13 +252,13 @@ StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
     MINITX_RETURN_IF_ERROR(check_known_node(entry.node_id, merged));
     add_persisted_lsn(entry.node_id, entry.end_lsn, merged);
     add_persisted_lsn(entry.node_id, make_lsn(entry.ballot, 0), merged);
+    add_primary_watermark(entry, merged.nodes[entry.node_id]);
   }
-  for (const SourceSummary& summary : summaries) add_witness(summary.evidence, merged);
-  const size_t store_count = config.etcd_endpoints.empty() ? merged.manager_addresses.size() : 1;
+  for (const auto& [address, source] : witnesses) add_witness(source->evidence, merged);
   for (NodeId node_id = 0; node_id < merged.nodes.size(); ++node_id) {
     add_majority_records(node_id, merged);
     merged.nodes[node_id].is_persisted_lsn_final =
-        is_persisted_lsn_final(node_id, merged, store_count);
+        is_persisted_lsn_final(node_id, merged, !config.etcd_endpoints.empty());
   }
   return merged;
 }

@@ -19,8 +19,11 @@ struct NodeEvidence {
   // See CopyRecord.
   std::vector<PersistedPosition> persisted_positions;
   std::array<Lsn, kMaxReplicaCount> watermark_lsns{};
-  // Half of the managers have stored the last persisted LSN of the node's latest primary.
+  // Half of the managers have stored the last persisted LSN of the node's latest primary, and no
+  // other manager can have replaced them.
   bool is_persisted_lsn_final = false;
+  // No stored membership has these addresses, so they may have replaced the replicas in `config`.
+  std::set<std::string> unknown_addresses;
 
   // Returns std::nullopt if `source` is no member, and so counts toward no quorum.
   std::optional<size_t> find_replica_index(const SourceSummary& source) const;
@@ -32,14 +35,18 @@ struct NodeEvidence {
 };
 
 struct MergedEvidence {
+  // Excludes the summaries of destroyed disks.
   std::map<std::string, const SourceSummary*> sources_by_address;
   std::vector<std::string> manager_addresses;
   FailureLog failure_log;
   std::vector<NodeEvidence> nodes;
 };
 
-// The result points into `summaries`.
+// The result points into `summaries`. A summary with one of `destroyed_addresses` may be outdated,
+// since no cutover checks it. It can therefore show a loss, but it is no copy and proves no log
+// complete.
 StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
-                                        std::span<const SourceSummary> summaries);
+                                        std::span<const SourceSummary> summaries,
+                                        const std::set<std::string>& destroyed_addresses);
 
 }  // namespace minitx

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "base/errors.h"
+#include "config/address.h"
 #include "salvage/attempt_resolution.h"
 
 namespace minitx {
@@ -72,7 +73,8 @@ std::string describe_problem(const SourceSummary& source) {
 StatusOr<SalvagePlan> plan_salvage(const ClusterConfig& config,
                                    std::span<const SourceSummary> summaries,
                                    const SalvageChoices& choices) {
-  MINITX_ASSIGN_OR_RETURN(const MergedEvidence evidence, merge_evidence(config, summaries));
+  MINITX_ASSIGN_OR_RETURN(const MergedEvidence evidence,
+                          merge_evidence(config, summaries, choices.destroyed_addresses));
   MINITX_RETURN_IF_ERROR(check_choices(evidence, choices));
   MINITX_RETURN_IF_ERROR(check_summaries(evidence, choices));
   SalvagePlan plan{config.cluster_id};
@@ -96,6 +98,9 @@ StatusOr<SalvagePlan> plan_salvage(const ClusterConfig& config,
   for (const auto& [address, source] : evidence.sources_by_address) {
     plan.sources.push_back({address, source->copy.fingerprint, describe_problem(*source)});
   }
+  // The other name is that of etcd.
+  std::ranges::copy_if(choices.destroyed_addresses, std::back_inserter(plan.destroyed_addresses),
+                       [](const std::string& name) { return split_address(name).ok(); });
   return plan;
 }
 

@@ -2,6 +2,7 @@
 // which bytes each node gets, and what the operator must be told. docs/salvage.md has the rules.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -10,7 +11,7 @@
 namespace minitx {
 
 struct SalvageChoices {
-  // These servers need no summary, because their disks are destroyed.
+  // These servers need no summary and are no sources, because their disks are destroyed.
   std::set<std::string> destroyed_addresses;
   // Each of these replicas is the source of its node.
   std::set<std::string> chosen_addresses;
@@ -25,6 +26,8 @@ struct SalvageChoices {
   // have been.
   std::set<AttemptId> aborted_attempts;
   std::set<AttemptId> revocable_attempts;
+  // Likewise, the reason why the copy of a node does not match the catalog.
+  std::map<NodeId, std::string> backup_problems;
 };
 
 struct CommittedVote {
@@ -92,7 +95,9 @@ struct SalvagePlan {
   std::vector<NodePlan> nodes;
   std::vector<AttemptReport> attempts;
   std::vector<SourceReport> sources;
-  MINITX_FIELDS(cluster_id, time, nodes, attempts, sources)
+  // See SalvageChoices. These servers can start again if their disks return without a tombstone.
+  std::vector<std::string> destroyed_addresses;
+  MINITX_FIELDS(cluster_id, time, nodes, attempts, sources, destroyed_addresses)
 
   // Returns whether the result is a state that a restart of the cluster could have served.
   bool is_lossless() const {

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "config/address.h"
 #include "config/text.h"
 
 namespace minitx {
@@ -43,6 +44,12 @@ Json convert_ranges(std::span<const NodeRange> ranges) {
 
 }  // namespace
 
+std::set<std::string> list_hosts(std::span<const std::string> addresses) {
+  std::set<std::string> hosts;
+  for (const std::string& address : addresses) hosts.insert(get_address_host(address));
+  return hosts;
+}
+
 std::string format_text_report(const SalvagePlan& plan) {
   std::string text;
   for (const AttemptReport& attempt : plan.attempts) {
@@ -57,6 +64,12 @@ std::string format_text_report(const SalvagePlan& plan) {
   for (const SourceReport& source : plan.sources) {
     if (source.problem.empty()) continue;
     text += escape_text(fmt::format("source {}: {}", source.address, source.problem)) + "\n";
+  }
+  if (!plan.destroyed_addresses.empty()) {
+    text += fmt::format(
+        "if one of these hosts returns, run `minitx salvage cutover` there before its servers "
+        "start: {}\n",
+        escape_text(fmt::format("{}", fmt::join(list_hosts(plan.destroyed_addresses), ","))));
   }
   size_t incomplete_count = 0;
   for (const NodePlan& node : plan.nodes) {
@@ -77,7 +90,8 @@ std::string format_json_report(const SalvagePlan& plan) {
                  {"is_lossless", plan.is_lossless()},
                  {"nodes", Json::array()},
                  {"attempts", Json::array()},
-                 {"sources", Json::array()}};
+                 {"sources", Json::array()},
+                 {"destroyed_hosts", list_hosts(plan.destroyed_addresses)}};
   for (const NodePlan& node : plan.nodes) {
     report["nodes"].push_back(
         {{"node_id", node.node_id},

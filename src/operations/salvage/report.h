@@ -5,6 +5,8 @@
 
 namespace minitx {
 
+std::set<std::string> list_hosts(std::span<const std::string> addresses);
+
 std::string format_text_report(const SalvagePlan& plan);
 std::string format_json_report(const SalvagePlan& plan);
 

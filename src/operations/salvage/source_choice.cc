@@ -1,5 +1,7 @@
 #include "salvage/source_choice.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -157,7 +159,8 @@ class SourceChooser {
     };
     const size_t formatted_count = std::ranges::count_if(node_.sources, is_formatted);
     // Such a node has never served.
-    if (node_.persisted_lsns.empty() && formatted_count == node_.config.replicas.size()) {
+    if (node_.persisted_lsns.empty() && formatted_count == node_.config.replicas.size() &&
+        node_.unknown_addresses.empty() && !choices_.backup_problems.contains(node_id_)) {
       return SourceChoice{};
     }
     if (choices_.zeroed_node_ids.contains(node_id_)) {
@@ -242,6 +245,11 @@ class SourceChooser {
           "too few copies are intact to show that the log is complete: replica_count={}",
           node_.config.replicas.size()));
     }
+    if (!node_.unknown_addresses.empty()) problems.push_back(describe_unknown_addresses());
+    if (const auto problem = choices_.backup_problems.find(node_id_);
+        problem != choices_.backup_problems.end()) {
+      problems.push_back(problem->second);
+    }
     if (has_unaccepted_reuse(failure_log_, node_id_)) {
       problems.push_back(fmt::format("the node has served two histories: reused_ballot={}",
                                      failure_log_.get_reused_ballot(node_id_)));
@@ -278,6 +286,12 @@ class SourceChooser {
           "records that a failover has aborted are kept, since they may be durable: kept_lsn={:#x}",
           lsn));
     }
+  }
+
+  std::string describe_unknown_addresses() const {
+    return fmt::format(
+        "the copies may have been replaced, since no stored membership has addresses={}",
+        fmt::join(node_.unknown_addresses, ","));
   }
 
   std::string describe_logs() const {

@@ -9,6 +9,7 @@
 #include "replica/fork_detector.h"
 #include "salvage/attempt_tracker.h"
 #include "salvage/stored_copy.h"
+#include "storage/restore_source.h"
 #include "storage/run_writer.h"
 
 namespace minitx {
@@ -99,6 +100,7 @@ StatusOr<SourceSummary> summarize_replica(const ClusterProcess& process, Disk& d
   summary.copy.has_other_address =
       !check_directory_address(record, process.address, disk.get_directory()).ok();
   evidence.memberships.push_back(std::move(record.membership));
+  MINITX_ASSIGN_OR_RETURN(summary.backup_id, read_backup_id(disk, process.cluster_id));
   return summary;
 }
 

@@ -89,7 +89,10 @@ struct SourceSummary {
   // the managers have issued all later ballots themselves; otherwise 0.
   std::vector<Ballot> finished_ballots;
   CopySummary copy;
-  MINITX_FIELDS(cluster_id, address, is_manager, node_id, problem, evidence, finished_ballots, copy)
+  // See read_backup_id.
+  uint64_t backup_id = 0;
+  MINITX_FIELDS(cluster_id, address, is_manager, node_id, problem, evidence, finished_ballots, copy,
+                backup_id)
 };
 
 struct SummaryOptions {

@@ -208,8 +208,8 @@ Status run_restore(const CLI::App& command, const RestoreOptions& options) {
       verify_and_plan_restore(options.backup_directory, catalog, config.cluster_id, replicas));
   MINITX_RETURN_IF_ERROR(check_etcd_state(catalog, plan.backup_id, config, replicas));
   ProgressPrinter progress("restored", replicas.size(), "replica");
-  MINITX_RETURN_IF_ERROR(restore_replicas(options.backup_directory, plan, config.cluster_id,
-                                          replicas, progress.make_callbacks()));
+  MINITX_RETURN_IF_ERROR(restore_replicas(options.backup_directory, catalog, plan,
+                                          config.cluster_id, replicas, progress.make_callbacks()));
   if (creates_cluster) MINITX_RETURN_IF_ERROR(save_cluster_config(config, path));
   fmt::print("restored {} as of {}\nnext: minitx up --cluster {}\n",
              format_count(replicas.size(), "replica"), catalog.time, escape_text(path.native()));

@@ -1,5 +1,7 @@
 #include "cli/salvage_steps.h"
 
+#include <fmt/format.h>
+
 #include "base/errors.h"
 #include "cli/etcd_state.h"
 #include "cli/progress_printer.h"
@@ -109,9 +111,23 @@ Status export_sources(const SalvagePlan& plan, const SalvageSources& sources,
   return export_local_nodes(plan, sources.processes, output_directory, progress.make_callbacks());
 }
 
+// Returns whether the tombstone beside the directory of `process` is on the disk of its copy.
+bool has_planned_copy(const SalvagePlan& plan, const ClusterProcess& process) {
+  return std::ranges::any_of(plan.sources, [&](const SourceReport& source) {
+    return source.address == process.address && source.fingerprint != 0;
+  });
+}
+
 // The checks follow the tombstones, so no server can start between the two.
-Status cut_over(const SalvagePlan& plan, std::span<const ClusterProcess> processes) {
-  Status first_error;
+Status cut_over(const SalvagePlan& plan, const std::string& cluster_file,
+                std::span<const ClusterProcess> processes) {
+  Status first_error = write_cluster_tombstone(cluster_file, plan.cluster_id);
+  const auto needs_cluster_tombstone = [&](const ClusterProcess& process) {
+    return !process.is_manager() && !has_planned_copy(plan, process);
+  };
+  if (!first_error.ok() && std::ranges::none_of(processes, needs_cluster_tombstone)) {
+    write_diagnostic("warning: " + escape_text(std::exchange(first_error, {}).message()));
+  }
   for (const ClusterProcess& process : processes) {
     const Status status = write_tombstone(process);
     if (status.ok()) continue;
@@ -169,7 +185,16 @@ Status run_plan_step(const SalvageOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const SalvagePlan plan, make_plan(sources, std::move(summaries)));
   MINITX_RETURN_IF_ERROR(check_accepted(options, plan));
   MINITX_RETURN_IF_ERROR(save_plan(plan, options.output_path));
-  return print_report(options, plan);
+  MINITX_RETURN_IF_ERROR(print_report(options, plan));
+  if (options.prints_json) return {};
+  std::vector<std::string> addresses;
+  for (const SourceReport& source : plan.sources) {
+    if (source.address != kEtcdName) addresses.push_back(source.address);
+  }
+  write_diagnostic(escape_text(
+      fmt::format("the report is final once `minitx salvage cutover` has succeeded on hosts={}",
+                  fmt::join(list_hosts(addresses), ","))));
+  return {};
 }
 
 Status run_export_step(const SalvageOptions& options) {
@@ -192,7 +217,7 @@ Status run_cutover_step(const SalvageOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const SalvageSources sources, load_cluster_sources(options));
   MINITX_ASSIGN_OR_RETURN(const SalvagePlan plan,
                           load_plan(options.plan_path, sources.config.cluster_id));
-  MINITX_RETURN_IF_ERROR(cut_over(plan, sources.processes));
+  MINITX_RETURN_IF_ERROR(cut_over(plan, options.cluster_file, sources.processes));
   fmt::print("wrote {}\n", format_count(sources.processes.size(), "tombstone"));
   return {};
 }
@@ -214,10 +239,13 @@ Status run_all_steps(const SalvageOptions& options) {
   MINITX_RETURN_IF_ERROR(parse_choices(options, sources));
   MINITX_ASSIGN_OR_RETURN(const SalvagePlan plan,
                           plan_and_export(options, sources, options.verifies_checkpoints));
+  // A closed standard output must not leave a backup without tombstones.
+  const Status cutover_status = is_backup || options.is_dry_run
+                                    ? Status()
+                                    : cut_over(plan, options.cluster_file, sources.processes);
   MINITX_RETURN_IF_ERROR(print_report(options, plan));
-  if (options.is_dry_run) return {};
-  if (!is_backup) MINITX_RETURN_IF_ERROR(cut_over(plan, sources.processes));
-  if (options.prints_json) return {};
+  MINITX_RETURN_IF_ERROR(cutover_status);
+  if (options.is_dry_run || options.prints_json) return {};
   fmt::print("salvaged {0} to {1}{2}\nnext: minitx restore --from {1} --dir NEW_DIRECTORY\n",
              format_count(plan.nodes.size(), "node"), escape_text(options.output_path),
              is_backup ? "" : "; the old servers have tombstones, and will not start again");

@@ -9,6 +9,7 @@
 #include "server/host_journals.h"
 #include "server/process_filter.h"
 #include "server/server.h"
+#include "server/tombstone.h"
 
 namespace minitx::cli {
 namespace {
@@ -34,6 +35,7 @@ Status run_selected_server(const ServerOptions& options, const ClusterConfig& co
                       "{} matching processes have an address of this machine; select one with {}",
                       processes.size(), is_manager ? "--manager INDEX" : "--replica INDEX");
   }
+  MINITX_RETURN_IF_ERROR(check_no_cluster_tombstone(options.cluster_file, processes.front()));
   return run_server(config, processes.front());
 }
 

@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "control/log_position.h"
 #include "protocol/handshake.h"
 
 namespace minitx {
@@ -23,7 +24,9 @@ struct CheckpointPieceReply {
   static constexpr MessageType kType = 225;
   uint64_t total_bytes = 0;
   ByteView piece;
-  MINITX_FIELDS(total_bytes, piece)
+  // The last record whose writes the checkpoint may contain.
+  LogPosition consistent_position;
+  MINITX_FIELDS(total_bytes, piece, consistent_position)
 };
 
 // Answered by PersistedLogReply.
@@ -38,7 +41,9 @@ struct PersistedLogReply {
   // The node's persisted LSN, which no batch exceeds.
   Lsn persisted_lsn = 0;
   std::vector<ByteView> batches;
-  MINITX_FIELDS(persisted_lsn, batches)
+  // The position of ReadPersistedLog::after_lsn, by which the tool detects another history.
+  LogPosition previous_position;
+  MINITX_FIELDS(persisted_lsn, batches, previous_position)
 };
 
 // Shows that a tool which waits for its rate limit or its disk is still running. Not answered.

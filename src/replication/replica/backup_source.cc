@@ -43,7 +43,9 @@ void BackupSource::start_request(const ReadCheckpointPiece& request) {
   export_->read_piece([this](StatusOr<Bytes> piece) {
     if (!piece.ok()) return handle_read_failure(piece.status());
     has_request_ = false;
-    channel_.send(CheckpointPieceReply{export_->get_total_bytes(), *piece});
+    channel_.send(
+        CheckpointPieceReply{export_->get_total_bytes(), *piece,
+                             copy_.get_digests().find_position(export_->get_consistent_lsn())});
     if (export_->is_finished()) export_.reset();
   });
 }
@@ -68,7 +70,8 @@ void BackupSource::start_request(const ReadPersistedLog& request) {
 }
 
 void BackupSource::send_persisted_batches() {
-  PersistedLogReply reply{copy_.get_persisted_lsn()};
+  PersistedLogReply reply{.persisted_lsn = copy_.get_persisted_lsn(),
+                          .previous_position = copy_.get_digests().find_position(sent_lsn_)};
   size_t reply_bytes = 0;
   for (const Bytes& batch : unsent_batches_) {
     reply_bytes += batch.size();

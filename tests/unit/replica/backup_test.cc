@@ -3,6 +3,7 @@
 
 #include "backup/backup_job.h"
 #include "backup/verification.h"
+#include "salvage/salvaged_image.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -48,7 +49,28 @@ class BackupTest : public TestCluster, private BackupJob::Handler {
 
   DirectoryReport inspect_first_copy() { return inspect_snapshot(disks_.front().take_snapshot()); }
 
+  Bytes read_first_copy(uint64_t length) {
+    SimulatedDisk disk(world_, "/read");
+    disk.restore_snapshot(disks_.front().take_snapshot());
+    SimulatedProcess process(world_, "reader");
+    const std::unique_ptr<Disk> mount = disk.mount(process);
+    const StatusOr<StoredCopy> copy = StoredCopy::open(*mount, config_.cluster_id, 0);
+    const NodePlan plan{config_.cluster_id,  0, kNodeBytes, "copy", copy->compute_fingerprint(),
+                        copy->get_last_lsn()};
+    return *(*SalvagedImage::load(plan, mount.get()))->read_range(0, length);
+  }
+
+  void send_marker_request() {
+    manager_channel_.connect(process_, get_manager().address);
+    manager_channel_.send(
+        Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
+    manager_channel_.send(AppendMarker{});
+  }
+
   std::optional<Status> result_;
+  // True: the test calls send_marker_request.
+  bool defers_marker_ = false;
+  BackupJob::MarkerCallback marker_callback_;
 
  private:
   StatusOr<std::unique_ptr<Disk>> open_node_disk(NodeId node_id) override {
@@ -56,10 +78,7 @@ class BackupTest : public TestCluster, private BackupJob::Handler {
   }
   void request_marker(BackupJob::MarkerCallback callback) override {
     marker_callback_ = std::move(callback);
-    manager_channel_.connect(process_, get_manager().address);
-    manager_channel_.send(
-        Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
-    manager_channel_.send(AppendMarker{});
+    if (!defers_marker_) send_marker_request();
   }
   std::vector<NodeConfig> fetch_nodes() override { return coordinator_->get_nodes(); }
   void handle_progress(const BackupProgress&) override {}
@@ -67,7 +86,6 @@ class BackupTest : public TestCluster, private BackupJob::Handler {
 
   SimulatedProcess process_{world_, "backup"};
   std::deque<SimulatedDisk> disks_;
-  BackupJob::MarkerCallback marker_callback_;
   MessageChannel manager_channel_{[this](ByteView message) {
                                     return dispatch_message<ChangeReply>(
                                         message,
@@ -146,6 +164,49 @@ TEST_F(BackupTest, DropsACheckpointWhoseRecordsAnUndetectedRevertHasLost) {
   expect_successful_backup();
   const Lsn consistent_lsn = inspect_first_copy().consistent_lsn;
   EXPECT_FALSE(get_manager().manager->get_failure_log().is_lost(0, consistent_lsn));
+}
+
+TEST_F(BackupTest, RestartsACopyWhoseLsnsAnotherHistoryHasReused) {
+  start_cluster(1);
+  TestMachine& replica = get_replica(0);
+  const auto restart_and_write = [&](const SimulatedDisk::Snapshot& disk, char byte, int count) {
+    revert_without_witness(disk);
+    SimulatedProcess process(world_, fmt::format("writer-{}", byte));
+    Coordinator coordinator(config_, process, process);
+    const auto session_id = coordinator.create_session({});
+    for (int offset = 0; offset < count; ++offset) {
+      bool is_committed = false;
+      coordinator.execute(
+          session_id, Minitransaction().write(0, offset, Bytes(1, byte)), {},
+          [&](const TransactionResult& result) { is_committed = result.committed; });
+      wait_until([&] { return is_committed; });
+    }
+  };
+  const SimulatedDisk::Snapshot old_disk = replica.disk.take_snapshot();
+  restart_and_write(old_disk, 'a', 10);
+  defers_marker_ = true;
+  start_backup();
+  wait_until([&] { return marker_callback_ != nullptr; });
+
+  restart_and_write(old_disk, 'b', 30);
+  defers_marker_ = false;
+  send_marker_request();
+  expect_successful_backup();
+  EXPECT_EQ(read_first_copy(30), Bytes(30, 'b'));
+}
+
+TEST_F(BackupTest, EndsAlthoughTheLogGrowsFasterThanTheCopy) {
+  start_cluster(1);
+  const Minitransaction update = Minitransaction().write(0, 0, Bytes(4096, 'x'));
+  for (int index = 0; index < 2; ++index) ASSERT_TRUE(execute(update).committed);
+  start_backup({.max_bytes_per_second = 16 << 10});
+  // The updates write twice as many bytes per second.
+  for (int index = 0; !result_; ++index) {
+    ASSERT_LT(index, 1000);
+    ASSERT_TRUE(execute(update).committed);
+    world_.run_for(125ms);
+  }
+  expect_successful_backup();
 }
 
 TEST_F(BackupTest, FollowsAPrimaryThatHasReplacedAReplica) {

@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "protocol/restore_marker.h"
 #include "unit/loss_acceptance.h"
 #include "unit/safety_rules.h"
 
@@ -270,6 +271,112 @@ TEST(SalvagePlanTest, CallsANodeCompleteOnlyOnTheEvidenceOfARestart) {
          membership.nodes[0].replicas[2].address = "d:1";
          sources.get_manager_evidence().memberships = {membership};
          sources.choices.destroyed_addresses = {"d:1"};
+       }},
+  });
+}
+
+void store_membership(Sources& sources) {
+  sources.get_replica(0).evidence.memberships = {{.version = 1, .nodes = sources.config.nodes}};
+}
+
+TEST(SalvagePlanTest, OutdatedMembershipProvesNothing) {
+  check_cases({
+      {"current membership", "", store_membership},
+      {"successor in cluster.toml", "0 incomplete",
+       [](Sources& sources) {
+         store_membership(sources);
+         sources.config.nodes[0].replicas[2].address = "d:1";
+       }},
+      {"successor with an empty summary", "0 incomplete",
+       [](Sources& sources) {
+         store_membership(sources);
+         sources.summaries.push_back({sources.config.cluster_id, "d:1"});
+       }},
+      {"successor in --without", "0 incomplete; 1 incomplete; 2 incomplete",
+       [](Sources& sources) {
+         store_membership(sources);
+         sources.choices.destroyed_addresses = {"d:1"};
+       }},
+      {"predecessor in cluster.toml", "",
+       [](Sources& sources) {
+         store_membership(sources);
+         sources.get_replica(0).evidence.memberships[0].replacements = {{0, 2, 1, {"d:1"}}};
+         sources.config.nodes[0].replicas[2].address = "d:1";
+       }},
+      {"manager that may have been replaced", "0 incomplete; 1 incomplete; 2 incomplete",
+       [](Sources& sources) {
+         for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+           sources.keep_only_first_copy(node_id);
+         }
+         sources.summaries.back().finished_ballots = {1, 1, 1};
+       }},
+      {"manager that has been replaced", "0 incomplete",
+       [](Sources& sources) {
+         store_membership(sources);
+         sources.get_replica(0).evidence.memberships[0].managers = {"manager:2"};
+         sources.choices.destroyed_addresses = {"manager:2"};
+         sources.keep_only_first_copy(0);
+         sources.summaries.back().finished_ballots = {1};
+       }},
+      {"summary from before its replica was the primary", "0 from c to 2.0; 0 incomplete",
+       [](Sources& sources) {
+         sources.get_copy(0, 1) = {};
+         sources.get_copy(0, 2).ballot_ends.push_back(make_lsn(2, 0));
+         sources.add_entry({0, 2, make_first_lsn(100), "a:1"});
+       }},
+  });
+}
+
+TEST(SalvagePlanTest, SummaryOfADestroyedDiskIsOnlyAWitness) {
+  check_cases({
+      {"no source", "0 from b to 1.100",
+       [](Sources& sources) { sources.choices.destroyed_addresses = {"a:1"}; }},
+      {"no quorum", "0 incomplete",
+       [](Sources& sources) {
+         sources.choices.destroyed_addresses = {"b:1", "c:1"};
+       }},
+      {"no final LSN", "0 incomplete",
+       [](Sources& sources) {
+         sources.keep_only_first_copy(0);
+         sources.summaries.back().finished_ballots = {1};
+         sources.choices.destroyed_addresses = {"manager:1"};
+       }},
+      {"known loss", "0 incomplete",
+       [](Sources& sources) {
+         sources.get_replica(0, 2).evidence.known_lsns = {{0, make_first_lsn(101)}};
+         sources.choices.destroyed_addresses = {"c:1"};
+       }},
+      {"chosen", "error: --use a:1",
+       [](Sources& sources) {
+         sources.choices.chosen_addresses = sources.choices.destroyed_addresses = {"a:1"};
+       }},
+  });
+}
+
+TEST(SalvagePlanTest, NeverJoinsTwoBackups) {
+  const std::string error = "error: the sources were restored from different backups";
+  check_cases({
+      {"one backup", "",
+       [](Sources& sources) {
+         sources.get_replica(0).backup_id = 5;
+         sources.add_entry(make_restore_marker(sources.config.cluster_id, 5, 1));
+       }},
+      {"two replicas", error,
+       [](Sources& sources) {
+         sources.get_replica(0).backup_id = 5;
+         sources.get_replica(1).backup_id = 7;
+       }},
+      {"replica and marker", error,
+       [](Sources& sources) {
+         sources.get_replica(0).backup_id = 5;
+         sources.add_entry(make_restore_marker(sources.config.cluster_id, 7, 1));
+       }},
+      {"excluded replica", "1 from b to 1.100",
+       [](Sources& sources) {
+         sources.get_replica(0).backup_id = 5;
+         sources.get_replica(1).backup_id = 7;
+         sources.get_replica(1).evidence.known_lsns = {{0, make_first_lsn(101)}};
+         sources.choices.destroyed_addresses = {"a:2"};
        }},
   });
 }

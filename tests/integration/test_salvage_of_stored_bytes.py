@@ -1,0 +1,102 @@
+"""`minitx salvage` must keep the durable bytes that the surviving disks hold."""
+
+import os
+import shutil
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import minitx
+import pytest
+from known_bugs import expect_known_bug
+from local_cluster import wait_until
+from salvaged_clusters import salvage_cluster
+from test_salvage import CHUNK_BYTES, damage_stored_text, read_bytes, write_checkpointed_data
+
+# write_checkpointed_data does not write here.
+UPDATE_OFFSET = 16 << 20
+
+
+def test_chunks_come_from_the_replicas_that_have_them_intact(start_cluster, allocate_cluster):
+    cluster, target = start_cluster(node_count=1), allocate_cluster()
+    data = write_checkpointed_data(cluster)
+    cluster.stop()
+    for index in range(3):
+        offset = index * CHUNK_BYTES + 100
+        damage_stored_text([cluster.directory / f"node-0-{index}" / "extents"],
+                           data[offset:offset + 32])
+    address = cluster.run_json("salvage", "--dry-run")["nodes"][0]["source"]
+    salvage_cluster(cluster, target, "--use", address)
+    is_intact = read_bytes(target, 0, 0, len(data)) == data
+    with expect_known_bug("OY5"):
+        assert is_intact
+
+
+def test_intact_copy_without_direct_io_is_not_called_damaged(single_node, tmp_path):
+    cluster = single_node
+    cluster.run("write", 0, 0, "kept")
+    cluster.stop()
+    directory = cluster.directory / "node-0-0"
+    original = directory.rename(tmp_path / "original")
+    directory.mkdir()
+    if subprocess.run(["mount", "-t", "ramfs", "none", directory]).returncode != 0:
+        pytest.skip("cannot mount a ramfs")
+    try:
+        shutil.copytree(original, directory, dirs_exist_ok=True)
+        result = cluster.run("salvage", "--dry-run", check=False)
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+    assert result.returncode == 1 and "cannot open for direct I/O" in result.stderr
+    assert "--zero-node" not in result.stderr and "damaged" not in result.stderr
+
+
+def make_update(value):
+    return minitx.Minitransaction().write(0, UPDATE_OFFSET, value).write(1, UPDATE_OFFSET, value)
+
+
+def commit_after_crash_of_voter(cluster, session):
+    """Commits `new`. Replica 2 of node 1 has the vote, and crashes before the commit record."""
+    def has_synced_vote():
+        node = cluster.get_status()["nodes"][1]
+        lsns = {each[key] for each in node["replicas"] for key in ("last_lsn", "synced_lsn")}
+        return node["lock_count"] > 0 and len(lsns) == 1
+
+    pids = [replica["pid"] for replica in cluster.get_replicas(0)]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    with ThreadPoolExecutor() as executor:
+        try:
+            update = executor.submit(session.execute, make_update(b"new"), timeout=120)
+            wait_until(has_synced_vote, "the vote on every replica of node 1")
+            cluster.stop("--kill", "--node", 1, "--replica", 2)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        assert update.result().durable
+
+
+def test_durable_update_with_a_surviving_vote_is_not_torn(start_cluster, allocate_cluster):
+    cluster, target = start_cluster(node_count=2), allocate_cluster()
+    # A client can close before it has confirmed its last outcome.
+    cluster.add_settings('client_expiry = "2s"')
+    cluster.stop()
+    cluster.start()
+    cluster.wait_until_healthy()
+    with minitx.connect(str(cluster.cluster_file)) as client:
+        session = client.create_session()
+        session.execute(make_update(b"old"), timeout=60)
+        commit_after_crash_of_voter(cluster, session)
+
+    def get_outcome_count():
+        return cluster.get_primary(0)["statistics"]["kept_outcome_count"]
+
+    wait_until(lambda: get_outcome_count() == 0, "the release of the outcome on node 0")
+    write_checkpointed_data(cluster)
+    cluster.stop("--kill")
+    for index in (0, 1):
+        shutil.rmtree(cluster.directory / f"node-1-{index}")
+    salvage_cluster(cluster, target)
+    values = [read_bytes(target, node_id, UPDATE_OFFSET, 3) for node_id in (0, 1)]
+    assert values[0] == b"new"
+    with expect_known_bug("OY7"):
+        assert values[1] == b"new"
