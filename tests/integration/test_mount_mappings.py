@@ -24,7 +24,7 @@ from mounts import (
     start_script,
     with_mount_modes,
 )
-from system_calls import get_error_number, map_for_reading, map_privately
+from system_calls import get_error_number, map_for_reading, map_privately, read_with_sendfile
 
 pytestmark = requires_fuse
 # A periodic refresh can hide a bug in one round, but not in all.
@@ -220,6 +220,23 @@ def test_a_cached_read_fails_after_a_write_during_the_expiry_of_its_mount(single
                 wait_until(lambda: get_error_number(right.write_bytes, b"longer") == 0, "the write")
             assert get_error_number(os.pread, reader, 100, 0) == errno.ESTALE
             assert left.read_bytes() == b"longer"
+
+
+def test_a_cached_descriptor_gets_no_new_pages_after_the_expiry_of_its_mount(single_node, tmp_path):
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    options = ["--client-timeout", "1s", "--shared-mappings"]
+    with (
+        mount_file_system(single_node, left.parent, *options) as mount,
+        mount_file_system(single_node, right.parent),
+    ):
+        right.write_bytes(b"old")
+        with open_descriptor(left) as reader, map_for_reading(reader, 3) as load_bytes:
+            with pause_process(mount.pid):
+                wait_until(lambda: get_error_number(right.write_bytes, b"new") == 0, "the write")
+            with open_descriptor(left) as later:
+                assert read_with_sendfile(later) == b"new"
+            assert load_bytes(3) is None
+            assert get_error_number(read_with_sendfile, reader) in [errno.ESTALE, errno.EIO]
 
 
 def test_a_private_mapping_can_be_the_buffer_of_calls_on_its_own_file(file_paths):

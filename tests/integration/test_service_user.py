@@ -279,6 +279,14 @@ def test_a_cluster_file_of_another_user_stops_no_server_of_root(start_cluster, t
     cluster.run("status", "--check")
 
 
+def test_a_cluster_file_of_another_user_stops_no_proxy_of_root(cluster, start_cluster):
+    other = start_cluster(node_count=1, replica_count=1)
+    copy = shutil.copy(other.cluster_file, cluster.directory / "copy.toml")
+    os.chown(copy, USER_ID, USER_ID)
+    assert "root stops only a proxy" in run_minitx("down", "--cluster", copy, check=False).stderr
+    assert other.get_proxy_socket_name() in Path("/proc/net/unix").read_text()
+
+
 def test_root_creates_no_temporary_file_through_a_link_of_another_user(cluster, tmp_path):
     cluster.start(*SHAPE)
     cluster.run("fs", "format")

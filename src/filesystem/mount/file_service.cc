@@ -34,6 +34,9 @@ OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::O
   if (node->lookup_count > 0) node->inode->watched_node_ids.insert(node->id);
   poller_.start_polling(last_handle_id_, node);
   const bool is_direct = !is_cached(last_handle_id_);
+  if (!is_direct && ++node->cached_handle_count == 1) {
+    node->cached_data_version = handle.initial_data_version;
+  }
   // mmap sends no request, so the mount cannot log the failure itself.
   if (is_direct && handle.is_readable && !std::exchange(has_logged_mapping_limit_, true)) {
     spdlog::info(
@@ -58,6 +61,7 @@ void FileService::remove_handle(HandleId handle_id) {
   poller_.stop_polling(handle_id);
   if (handle.is_readable) --node.readable_handle_count;
   if (handle.is_writable) --node.writable_handle_count;
+  if (handle.access == fs::OpenAccess::kDenyWrite) --node.cached_handle_count;
   if (--node.handle_count == 0 && !node.kernel.has_unexpired_attributes) {
     node.inode->watched_node_ids.erase(node.id);
   }
@@ -97,7 +101,7 @@ Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_fla
   if (!opened.ok()) co_return opened.error();
   const auto applied =
       co_await cache_.apply_attributes(node, request.make_observation(*opened)).capture();
-  if (!applied.ok() || node->is_retired) {
+  if (!applied.ok() || node->needs_replacement()) {
     references_.start_close(inode, options.access);
     if (!applied.ok()) co_return applied.error();
     co_return fs::make_errno(ESTALE, "the kernel has old attributes of inode_number={}",

@@ -319,6 +319,10 @@ Task<Bytes> KernelCache::read_pages(NodePointer node, uint64_t offset, size_t le
     fs::ReadResult result = co_await context_.library.read(node->get_inode_id(), offset, length);
     const Observation observed = {result.attributes, start_time};
     inode.record_attributes(observed, context_.clock.get_time());
+    if (node->has_outdated_handle()) {
+      co_return fs::make_errno(ESTALE, "inode_number={} has changed while this mount was expired",
+                               node->get_inode_id().number);
+    }
     const std::optional<uint64_t> limit = find_fill_limit(kernel, result, offset, length);
     if (!limit) co_return std::move(result.data);
     const uint64_t size = *limit;

@@ -17,7 +17,7 @@ Task<NodePointer> LookupService::add_node(Name name, Observation observed) {
     if (is_renamed) ++node->renaming_lookup_count;
     const auto applied = co_await cache_.apply_attributes(node, observed).capture();
     if (is_renamed) --node->renaming_lookup_count;
-    if (applied.ok() && !node->is_retired) co_return node;
+    if (applied.ok() && !node->needs_replacement()) co_return node;
     references_.drop_lookups(node, 1);
     if (!applied.ok()) co_return applied.error();
   }
@@ -56,7 +56,7 @@ Task<> LookupService::reply_from_cache(Request& request, fs::InodeId directory, 
   const NodePointer node = context_.nodes.find_node(name);
   const auto is_cached = [&] {
     return node && node->is_regular_file() && node->kernel.has_unexpired_attributes &&
-           !node->is_retired && context_.clock.get_time() < node->inode->cache_deadline &&
+           !node->needs_replacement() && context_.clock.get_time() < node->inode->cache_deadline &&
            context_.nodes.find_node(name) == node && !open_retries_.expects_retry(name) &&
            !context_.requests.has_abandoned_update(node->get_inode_id().generation);
   };

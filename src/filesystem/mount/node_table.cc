@@ -62,7 +62,7 @@ NodePointer NodeTable::create_node(const fs::Attributes& attributes) {
 
 NodePointer NodeTable::record_name(const Name& name, const fs::Attributes& attributes) {
   NodePointer node = find_node(name);
-  if (node && !node->is_retired && node->get_inode_id() == attributes.inode) return node;
+  if (node && !node->needs_replacement() && node->get_inode_id() == attributes.inode) return node;
   node = find_shared_node(attributes.inode);
   if (!node) node = create_node(attributes);
   if (node->is_directory() && node->lookup_count > 0 && node->name.parent_id != name.parent_id) {

@@ -48,6 +48,13 @@ struct Node {
   fs::InodeId get_inode_id() const { return inode->attributes.inode; }
   bool is_regular_file() const { return S_ISREG(inode->attributes.mode); }
   bool is_directory() const { return S_ISDIR(inode->attributes.mode); }
+  // Returns whether the file has changed under a cached handle, which takes an expiry of this
+  // mount. The node's pages must then never get the new bytes.
+  bool has_outdated_handle() const {
+    return cached_handle_count > 0 && cached_data_version != inode->attributes.data_version;
+  }
+  // Returns whether the next lookup of `name` must return a new node.
+  bool needs_replacement() const { return is_retired || has_outdated_handle(); }
   bool has_former_parent(FuseNodeId parent_id) const {
     return absl::c_any_of(former_names,
                           [=](const Name& former) { return former.parent_id == parent_id; });
@@ -71,6 +78,8 @@ struct Node {
   uint32_t handle_count = 0;
   uint32_t readable_handle_count = 0;
   uint32_t writable_handle_count = 0;
+  uint32_t cached_handle_count = 0;
+  uint64_t cached_data_version = 0;
   // The handle of FUSE_CREATE, until a request shows that its open has returned. Otherwise 0.
   HandleId creating_handle_id = 0;
   // A lookup without a thread id has returned this shared node.

@@ -70,6 +70,18 @@ bool wait_for_exit(const FileDescriptor& process, Clock::time_point deadline) {
   return poll(&request, 1, std::clamp<int64_t>(timeout.count(), 0, INT32_MAX)) == 1;
 }
 
+// The owner of cluster.toml can give it the id of any cluster, and that id alone finds the proxy.
+bool is_proxy_of_owner(const ClusterConfig& config, pid_t pid) {
+  if (geteuid() != 0 || config.owner_id == 0) return true;
+  const std::string directory = fmt::format("/proc/{}", pid);
+  std::error_code error;
+  const std::filesystem::path log_path = std::filesystem::read_symlink(directory + "/fd/1", error);
+  // An error means that the proxy has exited.
+  return error == std::errc::no_such_file_or_directory ||
+         find_file_owner(directory) == config.owner_id ||
+         find_file_owner(log_path.parent_path()) == config.owner_id;
+}
+
 // Names and pidfds.
 using Targets = std::vector<std::pair<std::string, FileDescriptor>>;
 
@@ -219,6 +231,13 @@ Status stop_proxy(const ClusterConfig& config, int signal_number, Duration timeo
   targets.emplace_back("the proxy", static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));
   // The pid may have been reused before the descriptor was opened.
   if (!targets[0].second.is_open() || find_proxy_process_id(config) != pid) return {};
+  if (!is_proxy_of_owner(config, *pid)) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "root stops only a proxy that runs as the owner of cluster.toml, or logs to a "
+        "directory of that user: pid={} user_id={}; stop it with kill",
+        *pid, config.owner_id);
+  }
   return stop_targets(targets, signal_number, timeout).status();
 }
 
