@@ -226,7 +226,8 @@ TEST_F(OpenVoteBacklogTest, CommitRecordsBehindAnEarlyResultAreBounded) {
     commit_votes();
     EXPECT_TRUE(!is_early || count_unpersisted_bytes() < 8 * kWriteBytes)
         << "vote_count=" << vote_count;
-    cluster_.persist_log(0);
+    // Speculative commits would withhold early results too.
+    for (const NodeId node_id : {0, 1}) cluster_.persist_log(node_id);
   }
   EXPECT_EQ(early_count, 2);
   EXPECT_TRUE(allows_early_result());

@@ -34,12 +34,14 @@ class ManualLog final : public ReplicatedLog {
   }
   // Long enough that no script meets the inheritance limit by accident.
   Duration get_sync_latency() const override { return kMaxEarlySyncLatency; }
-  uint64_t get_backlog_limit() const override { return UINT64_MAX; }
+  uint64_t get_backlog_limit() const override { return backlog_limit_; }
   bool has_quorum() const override { return true; }
   ReadTicket register_read() override { return 1; }
   bool is_read_confirmed(ReadTicket /*ticket*/) override { return true; }
-  Status get_write_status() const override { return {}; }
+  Status get_write_status() const override { return write_status_; }
 
+  void set_write_status(Status status) { write_status_ = std::move(status); }
+  void set_backlog_limit(uint64_t byte_count) { backlog_limit_ = byte_count; }
   // Later records are not replicated until the next persist_records.
   void pause_replication() { replicated_lsn_ = last_lsn_; }
   void set_unsent_announcement(bool is_unsent) { has_unsent_announcement_ = is_unsent; }
@@ -52,6 +54,8 @@ class ManualLog final : public ReplicatedLog {
  private:
   Scheduler& scheduler_;
   std::map<Lsn, Bytes> records_;
+  Status write_status_;
+  uint64_t backlog_limit_ = UINT64_MAX;
   size_t announced_bytes_ = 0;
   bool has_unsent_announcement_ = false;
   Lsn last_lsn_ = 0;

@@ -5,7 +5,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <memory>
 #include <span>
+#include <tuple>
 
 #include "node/locking/access.h"
 
@@ -23,12 +25,13 @@ class RangeIndex {
     for (uint64_t index = get_first_bucket(access); index <= get_last_bucket(access); ++index) {
       Bucket& bucket = buckets_[index];
       const auto shared =
-          is_shareable(access) ? find_entry(bucket.entries, access) : bucket.entries.end();
+          is_shareable(access) ? find_shared_entry(bucket, access) : bucket.entries.end();
       if (shared != bucket.entries.end()) {
         shared->owners.push_back(owner);
       } else {
         bucket.entries.emplace_back(access).owners.push_back(owner);
         bucket.filter.add_access(access);
+        index_last_entry(bucket);
       }
     }
   }
@@ -39,15 +42,14 @@ class RangeIndex {
     for (uint64_t index = get_first_bucket(access); index <= get_last_bucket(access); ++index) {
       const auto found = buckets_.find(index);
       auto& entries = found->second.entries;
-      const auto entry = find_entry(entries, access, is_shareable(access) ? nullptr : owner);
+      const auto entry = is_shareable(access) ? find_shared_entry(found->second, access)
+                                              : find_entry(entries, access, owner);
       auto& owners = entry->owners;
       if (owners.size() > 1) {
         // Owners leave in nearly the order of their arrival, or in a rollback in the reverse one.
         owners.erase(owners.back() == owner ? owners.end() - 1 : std::ranges::find(owners, owner));
       } else if (entries.size() > 1) {
-        if (entry + 1 != entries.end()) *entry = std::move(entries.back());
-        entries.pop_back();
-        found->second.has_stale_filter = true;
+        remove_entry(found->second, entry - entries.begin());
       } else {
         buckets_.erase(found);
       }
@@ -58,7 +60,7 @@ class RangeIndex {
   std::span<Owner* const> get_sharing_owners(const Access& access) const {
     const auto found = buckets_.find(get_first_bucket(access));
     if (found == buckets_.end()) return {};
-    const auto entry = find_entry(found->second.entries, access);
+    const auto entry = find_shared_entry(found->second, access);
     if (entry == found->second.entries.end()) return {};
     return {entry->owners.data(), entry->owners.size()};
   }
@@ -125,12 +127,57 @@ class RangeIndex {
     Access access;
     absl::InlinedVector<Owner*, 2> owners;
   };
+  using EntryKey = std::tuple<uint64_t, uint32_t, AccessMode>;
+  using EntryIndexes = absl::flat_hash_map<EntryKey, size_t>;
   struct Bucket {
     mutable ConflictFilter filter;
     // The filter includes removed entries. The next search that passes it rebuilds it.
     mutable bool has_stale_filter = false;
     absl::InlinedVector<Entry, 1> entries;  // Most buckets have one, for one round trip.
+    // Of the shareable entries. Null until the bucket exceeds kMaxScannedEntryCount.
+    std::unique_ptr<EntryIndexes> entry_indexes;
   };
+
+  static constexpr size_t kMaxScannedEntryCount = 128;
+
+  static EntryKey get_key(const Access& access) {
+    return {access.offset, access.length, access.mode};
+  }
+
+  static void index_entry(Bucket& bucket, size_t index) {
+    const Access& access = bucket.entries[index].access;
+    if (is_shareable(access)) (*bucket.entry_indexes)[get_key(access)] = index;
+  }
+
+  static void index_last_entry(Bucket& bucket) {
+    const size_t entry_count = bucket.entries.size();
+    if (bucket.entry_indexes) return index_entry(bucket, entry_count - 1);
+    if (entry_count <= kMaxScannedEntryCount) return;
+    bucket.entry_indexes = std::make_unique<EntryIndexes>();
+    for (size_t index = 0; index < entry_count; ++index) index_entry(bucket, index);
+  }
+
+  static void remove_entry(Bucket& bucket, size_t index) {
+    auto& entries = bucket.entries;
+    if (bucket.entry_indexes && is_shareable(entries[index].access)) {
+      bucket.entry_indexes->erase(get_key(entries[index].access));
+    }
+    if (index + 1 != entries.size()) {
+      entries[index] = std::move(entries.back());
+      if (bucket.entry_indexes) index_entry(bucket, index);
+    }
+    entries.pop_back();
+    bucket.has_stale_filter = true;
+  }
+
+  // Returns bucket.entries.end() if there is none. Precondition: is_shareable(access).
+  template <typename BucketType>
+  static auto find_shared_entry(BucketType& bucket, const Access& access) {
+    if (!bucket.entry_indexes) return find_entry(bucket.entries, access);
+    const auto found = bucket.entry_indexes->find(get_key(access));
+    return found == bucket.entry_indexes->end() ? bucket.entries.end()
+                                                : bucket.entries.begin() + found->second;
+  }
 
   // Returns the entry equal to `access`, of `owner` unless that is null, or entries.end().
   template <typename Entries>

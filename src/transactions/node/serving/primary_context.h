@@ -60,7 +60,8 @@ struct PrimaryContext {
   PersistenceProver prover;
   RecordPacker packer{};
   size_t backlog_bytes = 0;  // The memory of every PrepareBacklog.
-  WorkBudget budget{log, scheduler, settings.max_requests_per_pass};
+  WorkBudget budget{log, state.get_speculative_commits(), scheduler,
+                    settings.max_requests_per_pass};
 };
 
 }  // namespace minitx

@@ -70,8 +70,12 @@ void WorkBudget::reserve_commit(const RequestCost& cost, BudgetCharge& charge) {
   reserved_bytes_ += cost.commit_bytes;
 }
 
+// A failure entry or a watermark cannot wait either. The undo or retirement that it causes delays
+// the next write, and the undo records share that write's frame.
 bool WorkBudget::allows_early_results() const {
   return exclusive_request_count_ == 0 && get_backlog_bytes() <= get_backlog_limit() &&
+         speculative_commits_.get_undo_record_bytes() <= get_backlog_limit() &&
+         speculative_commits_.get_step_bytes() <= kMaxShortStepBytes &&
          log_.get_persisted_lsn() >= first_lsn_after_pause_ &&
          log_.get_sync_latency() <= kMaxEarlySyncLatency;
 }

@@ -4,6 +4,7 @@
 #include "base/byte_window.h"
 #include "node/replicated_log.h"
 #include "node/serving/request_cost.h"
+#include "node/state/speculative_commits.h"
 
 namespace minitx {
 
@@ -19,8 +20,12 @@ struct BudgetCharge {
 // exceeds either one waits for the early results, and no new ones are given meanwhile (S11).
 class WorkBudget {
  public:
-  WorkBudget(ReplicatedLog& log, Scheduler& scheduler, uint64_t max_requests_per_pass)
-      : log_(log), scheduler_(scheduler), max_run_count_(max_requests_per_pass) {}
+  WorkBudget(ReplicatedLog& log, const SpeculativeCommits& speculative_commits,
+             Scheduler& scheduler, uint64_t max_requests_per_pass)
+      : log_(log),
+        speculative_commits_(speculative_commits),
+        scheduler_(scheduler),
+        max_run_count_(max_requests_per_pass) {}
 
   // The CPU time of a pass.
 
@@ -71,9 +76,11 @@ class WorkBudget {
 
   // Returns false if the followers have yet to learn that the request takes a long step.
   bool announce_run(const RequestCost& cost);
-  // Announces the longer of a step of `byte_count` and the commits of all open votes.
+  // Announces the longest of a step of `byte_count`, the commits of all open votes, and the
+  // retirement or undo of all speculative commits.
   void announce_pending_steps(size_t byte_count) {
-    log_.announce_request(std::max(byte_count, reserved_bytes_));
+    log_.announce_request(
+        std::max({byte_count, reserved_bytes_, speculative_commits_.get_step_bytes()}));
   }
 
  private:
@@ -89,6 +96,7 @@ class WorkBudget {
   bool has_early_results() const { return log_.get_persisted_lsn() < last_early_lsn_; }
 
   ReplicatedLog& log_;
+  const SpeculativeCommits& speculative_commits_;
   Scheduler& scheduler_;
   const uint64_t max_run_count_;
   PassUsage pass_;

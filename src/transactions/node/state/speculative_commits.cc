@@ -1,6 +1,22 @@
 #include "node/state/speculative_commits.h"
 
 namespace minitx {
+namespace {
+
+// The size of a write in an undo record, without its data.
+constexpr size_t kUndoWriteBytes = 8;
+// The removal of an undo item from the index takes as long as an update of this many bytes.
+constexpr size_t kItemCostBytes = 128;
+
+}  // namespace
+
+size_t SpeculativeCommits::get_undo_record_bytes() const {
+  return undo_data_bytes_ + undo_item_count_ * kUndoWriteBytes;
+}
+
+size_t SpeculativeCommits::get_step_bytes() const {
+  return undo_data_bytes_ + undo_item_count_ * kItemCostBytes;
+}
 
 Access get_undo_access(const UndoItem& item) {
   const size_t length =
@@ -40,7 +56,9 @@ void SpeculativeCommits::add_commit(Commit commit) {
   entry->retained_bytes = sizeof(Commit) + entry->commit.remote_points.size() * sizeof(Point);
   for (const UndoItem& item : entry->commit.undo_items) {
     entry->retained_bytes += sizeof(item) + item.previous_data.size() + item.mask.size();
+    undo_data_bytes_ += get_undo_access(item).length;
   }
+  undo_item_count_ += entry->commit.undo_items.size();
   retained_bytes_ += entry->retained_bytes;
   const Lsn lsn = entry->commit.lsn;
   entries_.emplace_hint(entries_.end(), lsn, std::move(entry));
@@ -80,6 +98,10 @@ void SpeculativeCommits::erase_entry(const Entry& entry) {
     index_.remove_access(change->access, &*change);
   }
   retained_bytes_ -= entry.retained_bytes;
+  undo_item_count_ -= entry.commit.undo_items.size();
+  for (const UndoItem& item : entry.commit.undo_items) {
+    undo_data_bytes_ -= get_undo_access(item).length;
+  }
   entries_.erase(entries_.find(entry.commit.lsn));
 }
 

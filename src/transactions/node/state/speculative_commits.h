@@ -50,6 +50,10 @@ class SpeculativeCommits {
   std::vector<const Commit*> get_commits() const;
   size_t get_commit_count() const { return entries_.size(); }
   size_t get_retained_bytes() const { return retained_bytes_; }
+  // One message can retire or undo all commits in one step. These return about the size of their
+  // undo records, and the CPU time of that step as the size of a plain update that takes as long.
+  size_t get_undo_record_bytes() const;
+  size_t get_step_bytes() const;
 
  private:
   // Either all the maximize items of one integer in a commit, in order, or an access of its others.
@@ -80,6 +84,8 @@ class SpeculativeCommits {
   // Each commit waits for its first remote point.
   PointWaiters<Lsn> waiters_;
   size_t retained_bytes_ = 0;
+  size_t undo_item_count_ = 0;
+  size_t undo_data_bytes_ = 0;
 };
 
 Access get_undo_access(const UndoItem& item);
