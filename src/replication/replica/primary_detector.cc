@@ -47,8 +47,11 @@ void PrimaryDetector::record_progress() {
 }
 
 void PrimaryDetector::handle_report(ServerState state) {
+  // A proxy that cannot see the process reports every long step as silence.
+  const bool has_announced_step = silence_detector_.get_extra_timeout() > Duration::zero();
   if (state == ServerState::kSilent &&
-      progress_time_ > scheduler_.get_time() - options_.primary_timeout / kRecentProgressDivisor) {
+      (has_announced_step || progress_time_ > scheduler_.get_time() - options_.primary_timeout /
+                                                                          kRecentProgressDivisor)) {
     state = ServerState::kUnknown;
   }
   if (state == state_ || state_ == ServerState::kExiting) return;

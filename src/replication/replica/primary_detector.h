@@ -12,6 +12,7 @@ namespace minitx {
 // | kUnknown           | after primary_timeout without progress                        |
 // | kAlive             | after follower_timeout without progress                       |
 // | kSilent            | at once, but progress refutes the report: it becomes kUnknown |
+// |                    | (as it does during an extra timeout)                          |
 // | kExiting           | at once                                                       |
 class PrimaryDetector {
  public:

@@ -27,6 +27,7 @@ class SilenceDetector {
   // Returns whether the timeout has started, and has neither expired nor been cancelled.
   bool is_waiting() const { return timer_.is_pending() && step_count_ <= kStepCount; }
   Duration get_timeout() const { return timeout_; }
+  Duration get_extra_timeout() const { return extra_timeout_; }
 
  private:
   static constexpr int kStepCount = 5;

@@ -103,5 +103,13 @@ TEST_F(PrimaryDetectorTest, MessagesInTransitDoNotRefuteAnExit) {
   EXPECT_FALSE(reported_has_primary_);
 }
 
+TEST_F(PrimaryDetectorTest, ReportedSilenceDoesNotShortenAnAnnouncedStep) {
+  report_state(kAlive);
+  run_in_process([this] { detector_.set_extra_timeout(1s); });
+  world_.run_for(60ms);
+  report_state(kSilent);
+  expect_timeout(options_.primary_timeout + 1s);
+}
+
 }  // namespace
 }  // namespace minitx
