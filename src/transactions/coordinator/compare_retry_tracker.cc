@@ -69,9 +69,9 @@ void CompareRetryTracker::classify_transaction(Transaction& transaction,
     RangeState* range = find_range(transaction, item, now);
     if (range == nullptr) continue;
     const uint64_t expected_hash = hash_compare(item, items.get_data(item));
-    if (take_grant(transaction, *range, expected_hash, now)) return;
     const uint64_t masked_hash = hash_masked_compare(items, item);
     const bool is_polling = masked_hash == failed_compare_hash || masked_hash == range->failed_hash;
+    if (take_grant(transaction, *range, expected_hash, is_polling, now)) return;
     transaction.reservation.is_retry |= !is_polling;
     // With several participants a reservation costs round trips, so one conflict is not enough.
     if (!range->is_contended && transaction.plan.get_shares().size() > 1) continue;
@@ -93,7 +93,7 @@ void CompareRetryTracker::classify_transaction(Transaction& transaction,
 // Another session may take the reservation if it knows the bytes. The one that wrote them knows
 // them before the failed session does, and would take every reservation.
 bool CompareRetryTracker::take_grant(Transaction& transaction, RangeState& range,
-                                     uint64_t expected_hash, TimePoint now) {
+                                     uint64_t expected_hash, bool is_polling, TimePoint now) {
   if (!range.grant || now - range.grant->time > kMaxRetryDelay) return false;
   const bool expects_actual = expected_hash == range.grant->actual_hash;
   if (transaction.session_id != range.grant->session_id &&
@@ -105,6 +105,7 @@ bool CompareRetryTracker::take_grant(Transaction& transaction, RangeState& range
                              .queue = range.grant->queue,
                              .is_retry = true,
                              .has_current_bytes = expects_actual,
+                             .has_used_grant = expects_actual || !is_polling,
                              .validated_address = transaction.reservation.validated_address};
   range.grant.reset();
   return true;

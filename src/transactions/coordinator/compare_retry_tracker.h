@@ -49,7 +49,7 @@ class CompareRetryTracker {
                          TimePoint now);
   std::optional<NodeAddress> find_validated_address(const Transaction& transaction, TimePoint now);
   static bool take_grant(Transaction& transaction, RangeState& range, uint64_t expected_hash,
-                         TimePoint now);
+                         bool is_polling, TimePoint now);
   void record_failure(const Transaction& transaction, uint64_t& failed_compare_hash, TimePoint now);
   void record_commit(const Transaction& transaction, TimePoint now);
 

@@ -98,12 +98,13 @@ void finish_failure_check(Transaction& transaction, StepFailure& step_failure) {
   }
 }
 
-// A retry that had the current bytes has lost them to an older transaction, or to the expiry of its
-// reservation. It keeps its start time, so that it is the oldest in the end.
+// A retry that had a reservation has lost its bytes to an older transaction, to the expiry of that
+// reservation, or during a wait for another range. It keeps its start time, so that it is the
+// oldest in the end.
 bool repeat_request(Transaction& transaction) {
   const ReservationState& reservation = transaction.reservation;
-  if (reservation.step != ReservationStep::kUse || !reservation.has_current_bytes ||
-      transaction.result.failed_compares.empty() || transaction.is_expiring) {
+  if (!reservation.has_used_grant || transaction.result.failed_compares.empty() ||
+      transaction.is_expiring) {
     return false;
   }
   const NodeAddress failed_address =
@@ -157,6 +158,7 @@ void request_reservation(Transaction& transaction, const NodeAddress& queue) {
   const Minitransaction& items = transaction.plan.get_transaction();
   // Updates that do not compare the range need no reservation, and may commute with each other.
   const bool reserves_range = is_compared(items, queue);
+  if (reserves_range) reservation.has_used_grant = false;
   const bool is_distributed = transaction.plan.get_shares().size() > 1;
   reservation.step = !reserves_range  ? ReservationStep::kWait
                      : is_distributed ? ReservationStep::kAcquire

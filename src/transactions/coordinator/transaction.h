@@ -18,6 +18,8 @@ struct ReservationState {
   bool is_retry = false;
   // It expects the bytes that the failure with its reservation showed.
   bool has_current_bytes = false;
+  // It has used a reservation with new expected bytes, and has not requested another since.
+  bool has_used_grant = false;
   // A step that kept the reservation has ended the transaction.
   bool is_granted = false;
   // The current step is that of request_compare_check.

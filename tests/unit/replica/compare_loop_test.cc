@@ -13,12 +13,13 @@ class CompareLoopTest : public TestCluster {
     Coordinator coordinator;
     SessionId session_id = coordinator.create_session({});
     Timer timer{process};
+    ExecuteOptions options;
     Bytes known_bytes;  // From the last failed compare.
     uint64_t commit_count = 0;
   };
   using TransactionBuilder = Minitransaction (*)(const Bytes& known_bytes);
 
-  CompareLoopTest() { start_cluster(1); }
+  explicit CompareLoopTest(size_t node_count = 1) { start_cluster(1, node_count); }
 
   Client& add_client(size_t range_bytes) {
     Client& client = clients_.emplace_back(world_, config_, clients_.size());
@@ -28,7 +29,7 @@ class CompareLoopTest : public TestCluster {
 
   void run_loop(Client& client, TransactionBuilder build_transaction, Duration delay = {}) {
     client.coordinator.execute(
-        client.session_id, build_transaction(client.known_bytes), {},
+        client.session_id, build_transaction(client.known_bytes), client.options,
         [this, &client, build_transaction, delay](const TransactionResult& result) {
           attempt_count_ += result.attempt_count;
           commit_count_ += result.committed;
@@ -152,6 +153,46 @@ TEST_F(CompareLoopTest, UnusedReservationsAbortFewRequestsOfALiveClient) {
   }
   world_.run_for(5s);
   EXPECT_LT(attempt_count_, 3 * call_count);
+}
+
+Minitransaction increment_two_words(const Bytes& word) {
+  const Bytes next = encode(*decode<uint64_t>(word) + 1);
+  return Minitransaction()
+      .compare(0, 0, word)
+      .write(0, 0, next)
+      .compare(1, 0, word)
+      .write(1, 0, next);
+}
+
+class TwoNodeCompareLoopTest : public CompareLoopTest {
+ protected:
+  TwoNodeCompareLoopTest() : CompareLoopTest(2) {}
+};
+
+TEST_F(TwoNodeCompareLoopTest, LoopThatModifiesAnotherContendedRangeGetsItsShare) {
+  for (int count = 0; count < 6; ++count) run_loop(add_client(8), increment_two_words);
+  world_.run_for(100ms);
+  Client& client = add_client(8);
+  run_loop(client,
+           [](const Bytes& word) { return Minitransaction().compare(1, 0, word).add(0, 0, 0); });
+  commit_count_ = 0;
+  world_.run_for(1s);
+  EXPECT_GT(client.commit_count, commit_count_ / clients_.size() / 10);
+}
+
+TEST_F(CompareLoopTest, DurableLoopThatReadsBeforeEachRetryGetsCommitsBesideEarlyLoops) {
+  get_replica(0).disk.get_options().sync_latency = {1500us, 1500us};
+  for (int count = 0; count < 5; ++count) {
+    Client& client = add_client(8);
+    client.options.ack = Acknowledgment::kEarly;
+    run_loop(client, increment_word);
+  }
+  world_.run_for(100ms);
+  int commit_count = 0;
+  for (int count = 0; count < 60; ++count) {
+    commit_count += execute(increment_word(encode(read_counter()))).committed;
+  }
+  EXPECT_GE(commit_count, 10);
 }
 
 }  // namespace
