@@ -387,7 +387,7 @@ void Participant::handle_close(InboundConnection& connection) {
   if (!is_client) return;
   collector_.handle_client_disconnect(client_id);
   for (const AttemptId& attempt_id : executor_.close_connection(client_id, token)) {
-    resolver_.resolve_orphan(attempt_id);
+    resolver_.handle_coordinator_close(attempt_id);
   }
 }
 

@@ -116,5 +116,29 @@ TEST_F(AllocationTest, FailedCompareWaitsForAnUpdateOfTheFullBitmap) {
   EXPECT_THAT(client_.get_reply(attempt, 0).failed_positions, ElementsAre(1));
 }
 
+TEST(AllocationWaitTest, AllocationLeavesABitOfAStalledNodeForOneThatIsFreedLater) {
+  ScriptedCluster cluster(2);
+  ScriptedClient client(cluster, 1);
+  ASSERT_EQ(client.execute_transaction(Minitransaction().write(0, 0, "\xff\xff")),
+            Verdict::kCommitted);
+  ASSERT_EQ(client.execute_transaction(Minitransaction().write(0, 0, "\xfe").add(1, 0, 1)),
+            Verdict::kCommitted);
+  cluster.persist_log(0);
+  cluster.run_for(300ms);
+  auto allocation = client.create_attempt(Minitransaction().allocate(0, 0, 2));
+  ASSERT_EQ(client.deliver_prepare(allocation, 0), std::nullopt);
+  // Reruns without a better bit must not make it inherit the old point.
+  for (int count = 0; count < 10; ++count) {
+    client.execute_transaction(Minitransaction().add(0, 64, 1));
+    cluster.persist_log(0);
+    cluster.run_for(100ms);
+  }
+  ASSERT_EQ(client.get_verdict(allocation, 0), std::nullopt);
+  ASSERT_EQ(client.execute_transaction(Minitransaction().write(0, 1, "\xfe")), Verdict::kCommitted);
+  cluster.run_for(100ms);
+  EXPECT_EQ(client.get_verdict(allocation, 0), Verdict::kCommitted);
+  EXPECT_EQ(cluster.read_image(0, 0, 2), "\xfe\xff");
+}
+
 }  // namespace
 }  // namespace minitx

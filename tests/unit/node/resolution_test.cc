@@ -194,5 +194,84 @@ TEST_F(ResolutionTest, ExpiredClientIsAnsweredUnknown) {
   EXPECT_EQ(client_->deliver_revocation(attempt, 0), Verdict::kUnknown);
 }
 
+TEST_F(ResolutionTest, QueuedPreparesOfASilentCoordinatorBlockForMilliseconds) {
+  const Minitransaction update = Minitransaction().write(0, 0, "a").write(1, 0, "a");
+  std::vector<ScriptedClient::Attempt> attempts(500);
+  for (auto& attempt : attempts) attempt = client_->create_attempt(update);
+  for (auto& attempt : attempts) {
+    attempt.prepare.arrival_timeout_us = 1000;
+    for (const NodeId node_id : {0, 1}) client_->send_prepare(attempt, node_id);
+  }
+  ScriptedClient::Attempt waiter = other_client_.create_attempt(update);
+  other_client_.deliver_prepare(waiter, 0);
+  cluster_.run_for(30ms);
+  EXPECT_EQ(other_client_.get_verdict(waiter, 0), Verdict::kYes);
+}
+
+TEST_F(ResolutionTest, LogProgressIsNoProgressOfAPrepareThatAwaitsAResource) {
+  cluster_.get_log(1).set_write_status({StatusCode::kUnavailable, "the checkpoint lags"});
+  ASSERT_EQ(client_->deliver_prepare(attempt_, 0), Verdict::kYes);
+  ASSERT_EQ(client_->deliver_prepare(attempt_, 1), std::nullopt);
+  ScriptedClient::Attempt waiter = other_client_.create_attempt(Minitransaction().read(0, 0, 1));
+  other_client_.deliver_prepare(waiter, 0);
+  for (int count = 0; count < 100; ++count) {
+    cluster_.persist_log(1);
+    cluster_.run_for(1ms);
+  }
+  EXPECT_EQ(other_client_.get_verdict(waiter, 0), Verdict::kCommitted);
+}
+
+class WideOrphanTest : public testing::Test {
+ protected:
+  static constexpr NodeId kNodeCount = 40;
+
+  WideOrphanTest() {
+    Minitransaction update;
+    for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) update.write(node_id, 0, "a");
+    attempt_ = client_->create_attempt(update);
+    for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+      client_->send_prepare(attempt_, node_id);
+    }
+    cluster_.deliver_messages();
+  }
+  void expect_commit() {
+    for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+      EXPECT_EQ(cluster_.read_image(node_id, 0, 1), "a") << "node_id=" << node_id;
+    }
+  }
+
+  ScriptedCluster cluster_{kNodeCount};
+  std::optional<ScriptedClient> client_{std::in_place, cluster_, 1};
+  ScriptedClient::Attempt attempt_;
+};
+
+TEST_F(WideOrphanTest, ResolutionOpensALinearNumberOfConnections) {
+  client_.reset();
+  cluster_.run_for(2ms);
+  expect_commit();
+  size_t connection_count = 0;
+  for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+    connection_count += cluster_.get_statistics(node_id).connection_count;
+  }
+  EXPECT_LT(connection_count, 4 * kNodeCount);
+}
+
+TEST_F(WideOrphanTest, LaterParticipantsResolveIfTheFirstHasTheDecision) {
+  client_->deliver_commit(attempt_, 0);
+  client_.reset();
+  cluster_.run_for(100ms);
+  expect_commit();
+}
+
+TEST_F(WideOrphanTest, BlockedRequestStartsTheResolutionAtOnce) {
+  client_->deliver_commit(attempt_, 0);
+  client_.reset();
+  ScriptedClient reader(cluster_, 2);
+  auto read = reader.create_attempt(Minitransaction().read(kNodeCount - 1, 0, 1));
+  reader.deliver_prepare(read, kNodeCount - 1);
+  cluster_.run_for(1ms);
+  EXPECT_EQ(reader.get_verdict(read, kNodeCount - 1), Verdict::kCommitted);
+}
+
 }  // namespace
 }  // namespace minitx

@@ -7,6 +7,8 @@
 namespace minitx {
 namespace {
 
+constexpr Duration kAllocationRerunInterval = 50ms;
+
 // Deadlock detection requires a priority that no waiter behind `waiter` precedes. That of a batch
 // member directly follows its leader's.
 Priority get_queue_priority(const Request& waiter) {
@@ -280,8 +282,12 @@ bool Executor::acquire_resources(Request& request) {
   } else if (!output_gate_.admit_request(request)) {
     enter_stage(request, Request::Stage::kAwaitingOutput);
   } else {
+    request.resource_wait_time.reset();
     return true;
   }
+  // Any progress of the log or the image reruns the request, which is no progress of its own.
+  request.resource_wait_time = request.stage_time =
+      request.resource_wait_time.value_or(request.stage_time);
   release_locks(request);
   return false;
 }
@@ -314,6 +320,25 @@ void Executor::await_points(Request& request) {
   enter_stage(request, Request::Stage::kAwaitingPoints);
   release_locks(request);
   dependency_gate_.add_waiter(request);
+  if (request.allocations.empty() || allocation_timer_.is_pending()) return;
+  schedule_allocation_reruns();
+}
+
+// The awaited points may be those of the chosen bits, and any commit can free other bits.
+void Executor::schedule_allocation_reruns() {
+  allocation_timer_.start_after(
+      kAllocationRerunInterval, [this, commit_count = context_.statistics.commit_count] {
+        bool has_waiter = false;
+        for (Request* request : requests_.list_requests(Request::Stage::kAwaitingPoints)) {
+          if (request->allocations.empty()) continue;
+          has_waiter = true;
+          if (commit_count == context_.statistics.commit_count) continue;
+          // Only a wait that its points have ended counts toward the limit of the DependencyGate.
+          request->point_wait_count -= std::min<uint32_t>(request->point_wait_count, 1);
+          resume_request(*request);
+        }
+        if (has_waiter) schedule_allocation_reruns();
+      });
 }
 
 void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
@@ -440,7 +465,10 @@ void Executor::reply_abort(Request& request, const Status& refusal) {
       replies_.create_reply(request.get_id(), refusal.ok() ? Verdict::kAborted : Verdict::kRefused);
   reply->refusal_code = refusal.code();
   reply->data = refusal.message();
-  if (request.stage == Request::Stage::kAwaitingPoints) reply->vector = request.vector;
+  // The client waits for these points, but the next attempt of an allocation can choose other bits.
+  if (request.stage == Request::Stage::kAwaitingPoints && request.allocations.empty()) {
+    reply->vector = request.vector;
+  }
   replies_.send_reply(request.token, std::move(reply));
   cancel_reservation(request);
   finish_request(request);

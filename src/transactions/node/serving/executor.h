@@ -100,6 +100,7 @@ class Executor {
   Status check_retention(const Request& request);
   VoteEvent await_locks(Request& request, LockOwner& blocker);
   void await_points(Request& request);
+  void schedule_allocation_reruns();
   void reply_failure(Request& request, const Evaluation& evaluation);
   void reply_reserved(Request& request, uint64_t offset);
   void read_items(Request& request);
@@ -129,6 +130,7 @@ class Executor {
   absl::btree_set<Priority> resource_waiters_;
   size_t deferred_bytes_ = 0;  // The size of the requests in Stage::kDeferred.
   Timer drain_timer_{context_.scheduler};
+  Timer allocation_timer_{context_.scheduler};
   // The requests whose points or resources have arrived, with the stage in which they waited.
   std::deque<std::pair<AttemptId, Request::Stage>> resumed_requests_;
   // Views of the image and of data_map_, from read_items to commit_request.

@@ -81,6 +81,8 @@ class InboundConnection final : private ConnectionHandler {
   size_t held_reply_bytes = 0;
   TimePoint last_message_time;                          // Part of a large message counts too.
   TimePoint reservation_probe_time = TimePoint::min();  // See Executor::handle_reservation_expiry.
+  // The first resolution of one of its attempts since last_message_time, if it is not earlier.
+  TimePoint resolution_time = TimePoint::min();
   // The highest start time that the client has sent or been told.
   Duration known_start_time{};
   // Its sequences are admitted, so forbid_sequence does not stop them. A message that names an

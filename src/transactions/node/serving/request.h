@@ -42,6 +42,8 @@ struct Request : LockOwner {
   TimePoint arrival_time;
   TimePoint deadline = TimePoint::max();  // After it, the client revokes or abandons the attempt.
   TimePoint stage_time;
+  // The start of its consecutive waits in kAwaitingResource and kAwaitingOutput.
+  std::optional<TimePoint> resource_wait_time;
   uint32_t point_wait_count = 0;
   std::optional<PagePopulator> populator;  // Only of a request with many items.
   // The awaited points in kAwaitingPoints; otherwise the dependencies.

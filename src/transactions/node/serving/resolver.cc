@@ -1,6 +1,7 @@
 #include "node/serving/resolver.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/errors.h"
 #include "node/serving/forced_vote_migration.h"
@@ -27,6 +28,8 @@ constexpr Duration kMaxFirstPollDelay = 4ms;
 // round trips.
 constexpr Duration kMinStallTime = 20ms;
 constexpr int kStallRoundTripCount = 16;
+// Up to this many participants all resolve an orphan at once.
+constexpr size_t kMaxConcurrentResolverCount = 8;
 
 Duration get_arrival_timeout(const Request& request) {
   return std::min<Duration>(1us * request.prepare.arrival_timeout_us, kMaxArrivalTimeout);
@@ -73,6 +76,27 @@ void Resolver::resolve_orphan(const AttemptId& attempt_id) {
   }
   Resolution& resolution = get_resolution(vote);
   if (resolution.mode == QueryMode::kPoll) start_sealing(resolution);
+}
+
+// Each resolver queries every participant, so all at once would need a quadratic number of messages
+// and connections. The first participant starts, and the number of resolvers doubles at intervals.
+void Resolver::handle_coordinator_close(const AttemptId& attempt_id) {
+  Request& vote = *executor_.get_requests().find_request(attempt_id);
+  const ParticipantList& participants = vote.prepare.participants;
+  const size_t index = *find_participant(participants, context_.node_id);
+  if (index == 0 || participants.size() <= kMaxConcurrentResolverCount) {
+    return resolve_orphan(attempt_id);
+  }
+  Resolution& resolution = get_resolution(vote);
+  if (resolution.mode == QueryMode::kSeal) return;
+  resolution.is_backup = true;
+  if (resolution.waiter_priority != kNoWaiterPriority) return start_sealing(resolution);
+  resolution.mode = QueryMode::kSeal;
+  resolution.is_started = false;
+  resolution.round_count = 0;
+  const auto round_trip_count = static_cast<int>(std::bit_width(index) * participants.size());
+  schedule_round(resolution,
+                 context_.scheduler.get_time() + round_trip_count * get_round_trip_time());
 }
 
 void Resolver::handle_vote_event(const VoteEvent& event) {
@@ -227,19 +251,23 @@ void Resolver::run_round(Resolution& resolution) {
     fill_vote_reply(vote, context_.node_id, false, local_vote);
     add_to_tally(resolution, *find_participant(participants, context_.node_id), local_vote);
   }
-  // On a slow cluster the sweep reaches every vote, and its handshakes would slow it further.
-  const bool is_urgent = resolution.mode == QueryMode::kSeal || !vote.blocked_owners.empty();
   for (size_t index = 0; index < participants.size(); ++index) {
     if (resolution.tally.has_vote(index)) continue;
     NodeLink& link = links_.get_link(participants[index].node_id);
     const bool is_silent = link.get_silence() > Duration::zero();
     if (link.accepts_queries() && !(is_repeat && is_silent)) send_query(resolution, index);
-    if (!link.is_ready() && !is_urgent) {
+    if (!link.is_ready() && !is_urgent(resolution)) {
       link.open_if_closed();
     } else if (!link.is_ready() || is_repeat) {
       link.probe_primary();
     }
   }
+}
+
+// On a slow cluster the sweep reaches every vote, and its handshakes would slow it further.
+bool Resolver::is_urgent(const Resolution& resolution) {
+  return (resolution.mode == QueryMode::kSeal && !resolution.is_backup) ||
+         !resolution.vote.blocked_owners.empty();
 }
 
 bool Resolver::awaits_arrival(const Resolution& resolution) const {
@@ -266,7 +294,8 @@ void Resolver::handle_new_link(NodeId node_id) {
 
 void Resolver::probe_for_sealing() {
   for (const auto& [attempt_id, resolution] : resolutions_) {
-    if (resolution->mode != QueryMode::kSeal || !resolution->is_started) continue;
+    if (resolution->mode != QueryMode::kSeal || !resolution->is_started || !is_urgent(*resolution))
+      continue;
     const ParticipantList& participants = resolution->vote.prepare.participants;
     for (size_t index = 0; index < participants.size(); ++index) {
       NodeLink& link = links_.get_link(participants[index].node_id);
@@ -315,10 +344,29 @@ void Resolver::finish_resolution(Resolution& resolution, const Decision& decisio
   ++context_.statistics.resolution_count;
   const TimePoint now = context_.scheduler.get_time();
   context_.statistics.resolution_latency.add_sample(now - resolution.start_time.value_or(now));
+  abort_waiters_of_silent_client(resolution.vote.token);
   if (!apply_decision(resolution.vote, decision)) {
     // The prepares refer to allocations that no vote has. Every participant that holds such a
     // reference aborts; only a client that bypasses the library can send one.
     abort_request(resolution.vote);
+  }
+}
+
+// Call this when the participants have resolved an attempt of the connection. Each further prepare
+// of a silent client would take its locks and need a resolution too. A running client repeats them.
+void Resolver::abort_waiters_of_silent_client(Token token) {
+  InboundConnection* connection = find_connection(connections_, token);
+  if (connection == nullptr) return;
+  const TimePoint now = context_.scheduler.get_time();
+  if (connection->resolution_time < connection->last_message_time)
+    connection->resolution_time = now;
+  if (!has_stalled(connection->resolution_time, decision_time_.get_value())) return;
+  connection->resolution_time = now;
+  for (Request* request :
+       executor_.get_requests().list_client_requests(connection->get_client_id())) {
+    if (request->stage == Request::Stage::kAwaitingLocks && request->is_distributed()) {
+      executor_.reply_abort(*request);
+    }
   }
 }
 
@@ -346,6 +394,8 @@ bool Resolver::handle_decision(InboundConnection& connection, Decision& decision
     const Duration sample = std::min(context_.scheduler.get_time() - request->stage_time,
                                      4 * decision_time_.get_value());
     decision_time_.add_sample(std::clamp(sample, kMinRoundTripTime, kMaxDecisionTime));
+  } else {
+    abort_waiters_of_silent_client(request->token);
   }
   return apply_decision(*request, decision);
 }

@@ -24,6 +24,8 @@ class Resolver {
 
   // For a vote whose coordinator has no connection.
   void resolve_orphan(const AttemptId& attempt_id);
+  // Like resolve_orphan, when the other participants see the same connection close.
+  void handle_coordinator_close(const AttemptId& attempt_id);
   // Both return false if the message is malformed.
   bool handle_query(InboundConnection& connection, const Query& query);
   bool handle_decision(InboundConnection& connection, Decision& decision);
@@ -54,6 +56,8 @@ class Resolver {
     uint32_t round_count = 0;
     std::optional<TimePoint> start_time;
     bool is_client_notified = false;
+    // Another participant should resolve the attempt.
+    bool is_backup = false;
     Priority waiter_priority = kNoWaiterPriority;
     VoteTally tally;
   };
@@ -76,6 +80,8 @@ class Resolver {
   void send_query(const Resolution& resolution, size_t participant_index);
   void notify_client(Resolution& resolution);
   void finish_resolution(Resolution& resolution, const Decision& decision);
+  void abort_waiters_of_silent_client(Token token);
+  static bool is_urgent(const Resolution& resolution);
   void sweep_votes();
 
   void answer_for_vote(Token token, Request& vote, QueryMode mode);
