@@ -13,6 +13,8 @@ constexpr uint64_t kEagerConfirmationBytes = 16384;
 // of a node's retained bytes.
 constexpr uint64_t kDelayedConfirmationBytes = 1024;
 constexpr Duration kConfirmationDelay = 250ms;
+// Each prepare, and its record, repeats this many attempts in resolution at most.
+constexpr size_t kMaxListedSequenceCount = 16;
 // What an outcome counts besides its reads and allocations.
 constexpr uint64_t kOutcomeOverheadBytes = 32;
 
@@ -27,13 +29,21 @@ ConfirmationTracker::NodeTraffic& ConfirmationTracker::get_traffic(NodeId node_i
 }
 
 // An attempt in resolution can stay open for as long as a node is down, so it is listed by itself
-// and does not hold back `end_sequence`.
+// and does not hold back `end_sequence`. With too many of them, only send_confirmation covers the
+// later outcomes.
 void ConfirmationTracker::add_prepare(NodeId node_id, Prepare& prepare) {
   NodeTraffic& traffic = get_traffic(node_id);
   traffic.voting_sequences.append_sequence(prepare.sequence);
-  prepare.confirmation.end_sequence = traffic.voting_sequences.get_lowest();
-  prepare.confirmation.open_sequences.assign(traffic.resolving_sequences.begin(),
-                                             traffic.resolving_sequences.end());
+  Confirmation& confirmation = prepare.confirmation;
+  confirmation.end_sequence = traffic.voting_sequences.get_lowest();
+  confirmation.open_sequences.clear();
+  for (const uint64_t sequence : traffic.resolving_sequences) {
+    if (confirmation.open_sequences.size() == kMaxListedSequenceCount) {
+      confirmation.end_sequence = std::min(confirmation.end_sequence, sequence);
+      break;
+    }
+    confirmation.open_sequences.push_back(sequence);
+  }
 }
 
 // The threshold grows with the list of open attempts, which keeps the cost per outcome constant.

@@ -1,6 +1,7 @@
 // What counts toward max_queued_request_bytes.
 #include <gtest/gtest.h>
 
+#include "node/serving/unpersisted_writes.h"
 #include "unit/node/scripted_cluster.h"
 
 namespace minitx {
@@ -49,6 +50,36 @@ TEST(SmallRequestMemoryTest, OpenVotesOfOtherClientsGetNoSmallUpdateRefused) {
             Verdict::kCommitted);
   EXPECT_EQ(client.execute_transaction(Minitransaction().write(0, 1 << 20, Bytes(1024, 'x'))),
             Verdict::kRefused);
+}
+
+TEST(RequestTableTest, RetainedRequestKeepsNoCapacityOfAnEarlierOne) {
+  for (const size_t item_count : {size_t{100}, size_t{kMaxItemCount}}) {
+    RequestTable requests;
+    Request& large_request = requests.start_request();
+    large_request.prepare.items.resize(item_count);
+    large_request.accesses.resize(item_count);
+    requests.remove_request(large_request);
+    Request& request = requests.start_request();
+    request.prepare.items.clear();
+    requests.retain_request(request);
+    EXPECT_EQ(request.prepare.items.capacity() + request.accesses.capacity(), 0);
+  }
+}
+
+TEST(UnpersistedWritesTest, MasksOfManyRequestsNeedABoundedNumberOfRuns) {
+  constexpr uint32_t kBlockBytes = 4096;
+  constexpr Lsn kWriteCount = 1000;
+  Bytes mask;
+  while (mask.size() < kBlockBytes) mask += "\x01\x02";
+  UnpersistedWrites writes;
+  for (Lsn lsn = 1; lsn <= kWriteCount; ++lsn) {
+    writes.add_writes(
+        std::array{Access{lsn * kBlockBytes, kBlockBytes, AccessMode::kWrite, mask.data()}}, lsn);
+  }
+  EXPECT_LT(writes.get_run_count(), 200'000);
+  for (const Lsn lsn : {Lsn{1}, kWriteCount}) {
+    EXPECT_EQ(writes.find_highest_lsn(std::array{Access{lsn * kBlockBytes + 9, 1}}), lsn);
+  }
 }
 
 }  // namespace

@@ -59,6 +59,7 @@ RequestCost compute_request_cost(const Prepare& prepare, size_t encoded_bytes) {
   cost.reply_bytes += cost.read_bytes;
   cost.memory_bytes = sizeof(Request) + encoded_bytes +
                       item_count * (sizeof(PrepareItem) + sizeof(Access)) +
+                      prepare.confirmation.open_sequences.size() * sizeof(uint64_t) +
                       bucket_count * kIndexEntryBytes +
                       cost.allocated_bit_count * (sizeof(Access) + sizeof(uint64_t)) +
                       (prepare.participants.size() > 1 ? cost.read_bytes : 0);

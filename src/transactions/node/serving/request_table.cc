@@ -7,8 +7,38 @@
 namespace minitx {
 namespace {
 
+// A buffer of a retained request has at most this much capacity beyond twice its size.
+constexpr size_t kMaxUnusedBytes = 1024;
+
+// Calls `visitor` with each buffer whose size a client controls, and to which no view refers.
+template <typename RequestType, typename Visitor>
+void visit_buffers(RequestType& request, Visitor visitor) {
+  visitor(request.reads);
+  visitor(request.accesses);
+  visitor(request.allocations);
+  visitor(request.vector);
+  visitor(request.prepare.items);
+  visitor(request.prepare.substitutions);
+  visitor(request.prepare.participants);
+  visitor(request.prepare.vector);
+  visitor(request.prepare.confirmation.open_sequences);
+}
+
 size_t get_buffer_bytes(const Request& request) {
-  return request.message.capacity() + request.reads.capacity();
+  size_t byte_count = request.message.capacity();
+  visit_buffers(request,
+                [&](const auto& buffer) { byte_count += buffer.capacity() * sizeof(buffer[0]); });
+  return byte_count;
+}
+
+// RequestCost::memory_bytes counts sizes, but a reused object has the capacities of earlier
+// requests.
+void release_unused_capacity(Request& request) {
+  const auto shrink_buffer = [](auto& buffer, size_t size) {
+    if (buffer.capacity() > 2 * size + kMaxUnusedBytes / sizeof(buffer[0])) buffer.shrink_to_fit();
+  };
+  visit_buffers(request, [&](auto& buffer) { shrink_buffer(buffer, buffer.size()); });
+  if (request.message.empty()) shrink_buffer(request.message, request.encoded_prepare.size());
 }
 
 }  // namespace
@@ -18,7 +48,9 @@ Request& RequestTable::start_request() {
   Request& request = *scratch_request_;
   request.stage = Request::Stage::kRunning;
   request.point_wait_count = 0;
+  request.resource_wait_time.reset();
   request.populator.reset();
+  request.accesses.clear();
   request.message.clear();
   request.allocations.clear();
   request.indirect_reads.clear_ranges();
@@ -32,6 +64,7 @@ Request& RequestTable::start_request() {
 
 void RequestTable::retain_request(Request& request) {
   if (&request != scratch_request_.get()) return;
+  release_unused_capacity(request);
   copy_borrowed_message(request);
   const size_t request_bytes = request.cost.memory_bytes;
   memory_bytes_ += request_bytes;

@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kInitialRunCount = 256;
 constexpr size_t kMaxIdleRunCount = 65536;
 constexpr int kChainIndexBits = 12;
-// Beyond this many runs, a request's masks are ignored, since each of their bytes could need one.
-// Unmasked items stay below it, although merge_accesses describes them by masks.
+// Beyond this many runs in the ring, masks are ignored, since each of their bytes could need one.
+// The unmasked items of one request stay below it, although merge_accesses describes them by masks.
 constexpr size_t kMaxMaskedRunCount = 2 * kMaxItemCount + kMaxTransactionBytes / kBucketBytes;
 
 }  // namespace
@@ -25,18 +25,15 @@ size_t UnpersistedWrites::get_chain_index(uint64_t bucket) {
 
 void UnpersistedWrites::add_writes(std::span<const Access> accesses, Lsn lsn) {
   highest_lsn_ = std::max(highest_lsn_, lsn);
-  size_t masked_run_count = 0;
   for (Access access : accesses) {
     if (access.mode == AccessMode::kRead) continue;
     for (uint64_t begin = access.offset; begin < access.get_end();) {
+      if (get_run_count() > kMaxMaskedRunCount) access.mask = nullptr;
       const uint64_t limit = std::min(access.get_end(), (begin / kBucketBytes + 1) * kBucketBytes);
       const uint8_t mask_byte = access.get_mask_byte(begin);
       uint64_t end = access.mask == nullptr ? limit : begin + 1;
       while (end < limit && access.get_mask_byte(end) == mask_byte) ++end;
       if (mask_byte != 0) add_run(begin, static_cast<uint32_t>(end - begin), mask_byte, lsn);
-      if (mask_byte != 0 && access.mask != nullptr && ++masked_run_count > kMaxMaskedRunCount) {
-        access.mask = nullptr;
-      }
       begin = end;
     }
   }

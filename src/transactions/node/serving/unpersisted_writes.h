@@ -21,8 +21,9 @@ class UnpersistedWrites {
   void add_writes(std::span<const Access> accesses, Lsn lsn);
   void drop_persisted_writes(Lsn persisted_lsn);
   // Returns the highest LSN among the writes that share a bit with `accesses`, or 0. The LSN may
-  // be persisted, or that of a large masked write that only shares a byte.
+  // be persisted, or that of a masked write that only shares a byte, if the ring is large.
   Lsn find_highest_lsn(std::span<const Access> accesses);
+  size_t get_run_count() const { return end_serial_ - begin_serial_; }
 
  private:
   // Bytes inside one bucket that have the same mask.
