@@ -42,16 +42,21 @@ def test_calls_during_exit(start_cluster, name):
     run_scenario(start_cluster(2, 1), f"ExitTest.{name}")
 
 
+def test_unawaited_early_calls(start_cluster):
+    run_scenario(start_cluster(1, 1), "PackedCallTest.UnawaitedEarlyCallsHaveLinearCost")
+
+
 @requires_fuse
 @pytest.mark.parametrize("name", [
     "QueuedCallbackGetsNoLostResult", "NoticeFollowsTheRunningCallback",
-    "BlockedThreadGetsNoLostResult",
+    "BlockedThreadGetsNoLostResult", "CallbackBehindASlowOneGetsNoLostResult",
+    "OldEarlyResultIsDeliveredOnceItIsDurable",
 ])
 def test_order_of_result_and_rollback_notice(start_cluster, name):
     cluster = start_cluster(1, 1)
     with UnsyncedUpdates(cluster) as updates:
         run_scenario(cluster, f"RollbackOrderTest.{name}", updates.freeze_disk,
-                     updates.restart_after_power_loss)
+                     updates.heal_disk, updates.restart_after_power_loss)
 
 
 @pytest.mark.parametrize("name", [

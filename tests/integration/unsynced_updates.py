@@ -28,6 +28,9 @@ class UnsyncedUpdates:
     def freeze_disk(self):
         self._disk.send_command("freeze")
 
+    def heal_disk(self):
+        self._disk.send_command("heal")
+
     def restart_after_power_loss(self):
         """Undoes every update since freeze_disk."""
         self._cut_power()

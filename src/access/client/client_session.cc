@@ -7,20 +7,11 @@
 namespace minitx {
 namespace {
 
-void abort_lost_result(TransactionResult& result) {
-  result = {
-      .status = make_error(
-          StatusCode::kAborted,
-          "a crash undid the minitransaction before its result was delivered: transaction_id={}",
-          result.transaction_id),
-      .transaction_id = result.transaction_id,
-      .attempt_count = result.attempt_count};
-}
-
 // In the child of a fork, ends `future` with an error. Returns whether it did.
 bool fail_if_inherited(SharedClient& client, Future& future) {
   if (!client.is_inherited()) return false;
-  future = {.is_done = true, .result = {client.lock().status()}};
+  future.is_done = true;
+  future.result = {client.lock().status()};
   return true;
 }
 
@@ -70,6 +61,9 @@ void ClientSession::close() {
 
 void ClientSession::detach() {
   client_->get_coordinator().close_session(*std::exchange(session_id_, std::nullopt));
+  for (const std::weak_ptr<Future>& reference : early_futures_) {
+    if (const std::shared_ptr<Future> future = reference.lock()) future->early_session = nullptr;
+  }
   for (const PendingRequest& pending : pending_requests_) {
     if (pending.future == nullptr) continue;
     pending.future->result.status = {StatusCode::kOutcomeUnknown,
@@ -94,6 +88,7 @@ TransactionId ClientSession::submit_request(const Request& request, PendingReque
   const size_t index = free_request_indexes_.back();
   free_request_indexes_.pop_back();
   pending_requests_[index] = std::move(pending);
+  pending_requests_[index].timeout = request.timeout;
   auto complete = [this, index](TransactionResult&& result) {
     complete_request(index, std::move(result));
   };
@@ -116,13 +111,19 @@ void ClientSession::complete_request(size_t request_index, TransactionResult&& r
   PendingRequest pending = std::exchange(pending_requests_[request_index], {});
   free_request_indexes_.push_back(request_index);
   if (pending.is_lost) abort_lost_result(result);
+  const bool is_early = result.status.ok() && !result.durable;
   if (pending.future != nullptr) {
-    if (result.status.ok() && !result.durable) {
-      std::erase_if(early_futures_, [](const std::weak_ptr<Future>& reference) {
-        const std::shared_ptr<Future> future = reference.lock();
-        return future == nullptr || future->is_received;
-      });
+    if (is_early) {
+      if (early_futures_.size() >= 2 * pruned_future_count_) {
+        std::erase_if(early_futures_, [](const std::weak_ptr<Future>& reference) {
+          const std::shared_ptr<Future> future = reference.lock();
+          return future == nullptr || future->is_received;
+        });
+        pruned_future_count_ = early_futures_.size();
+      }
       early_futures_.push_back(pending.future);
+      pending.future->early_session = this;
+      pending.future->timeout = pending.timeout;
     }
     if (result.status.code() == StatusCode::kRollback) {
       pending.future->notice = client_->get_coordinator().get_last_notice(*session_id_);
@@ -130,8 +131,46 @@ void ClientSession::complete_request(size_t request_index, TransactionResult&& r
     pending.future->result = std::move(result);
     client_->get_driver().set_flag(pending.future->is_done);
   } else if (pending.callback) {
-    client_->get_driver().queue_result(this, std::move(pending.callback), std::move(result));
+    LoopDriver::CallbackInterceptor interceptor;
+    if (is_early) {
+      interceptor = [this, timeout = pending.timeout](LoopDriver::QueuedCallback& queued) {
+        PendingRequest request{.callback = std::move(queued.callback), .timeout = timeout};
+        if (withhold_old_result(queued.result, request)) return true;
+        queued.callback = std::move(request.callback);
+        return false;
+      };
+    }
+    client_->get_driver().queue_result(this, std::move(pending.callback), std::move(result),
+                                       std::move(interceptor));
   }
+}
+
+bool ClientSession::withhold_old_result(TransactionResult& result, PendingRequest& pending) {
+  const TransactionId transaction_id = result.transaction_id;
+  if (!session_id_ || !result.status.ok() ||
+      !client_->get_coordinator().withhold_old_result(*session_id_, result)) {
+    return false;
+  }
+  result = {.transaction_id = transaction_id};
+  submit_request({OutcomeRequest{transaction_id}, pending.timeout}, std::move(pending));
+  return true;
+}
+
+bool ClientSession::receive_future(SharedClient& client, LoopDriver::Lock& lock, Future& future,
+                                   Duration wait_time) {
+  LoopDriver& driver = client.get_driver();
+  while (true) {
+    if (!future.is_done && !driver.is_in_callback()) {
+      driver.wait_for_flag(lock, future.is_done, wait_time);
+    }
+    if (fail_if_inherited(client, future)) break;
+    ClientSession* session = std::exchange(future.early_session, nullptr);
+    if (session == nullptr) break;
+    PendingRequest request{.future = future.shared_from_this(), .timeout = future.timeout};
+    if (!session->withhold_old_result(future.result, request)) break;
+    future.is_done = false;
+  }
+  return future.is_received = future.is_done;
 }
 
 bool ClientSession::withdraw_lost_results(std::vector<TransactionId>& lost_ids) {
@@ -145,7 +184,8 @@ bool ClientSession::withdraw_lost_results(std::vector<TransactionId>& lost_ids) 
   }
   for (const std::weak_ptr<Future>& reference : early_futures_) {
     const std::shared_ptr<Future> future = reference.lock();
-    if (future != nullptr && !future->is_received) withdraw_result(future->result);
+    if (future != nullptr && future->is_done && !future->is_received)
+      withdraw_result(future->result);
   }
   LoopDriver& driver = client_->get_driver();
   driver.visit_queued_results(this, withdraw_result);
@@ -171,21 +211,14 @@ ClientSession::StartedFuture ClientSession::start_future(const Request& request,
     return {future, true};
   }
   future->result.transaction_id = submit_request(request, {.future = future});
-  driver.wait_for_flag(*lock, future->is_done, wait_time);
-  fail_if_inherited(*client, *future);
-  future->is_received = future->is_done;
-  return {future, future->is_done};
+  return {future, receive_future(*client, *lock, *future, wait_time)};
 }
 
 bool ClientSession::wait_for_future(Future& future, Duration wait_time) {
   if (fail_if_inherited(*client_, future)) return true;
-  LoopDriver& driver = client_->get_driver();
-  LoopDriver::Lock lock = driver.lock();
-  if (!future.is_done && !driver.is_in_callback()) {
-    driver.wait_for_flag(lock, future.is_done, clamp_timeout(wait_time));
-  }
-  future.is_received = future.is_done;
-  return future.is_done;
+  const std::shared_ptr<SharedClient> client = client_;
+  LoopDriver::Lock lock = client->get_driver().lock();
+  return receive_future(*client, lock, future, clamp_timeout(wait_time));
 }
 
 TransactionResult ClientSession::run_request(const Request& request) {

@@ -15,12 +15,15 @@ void log_ignored_call(const Status& status);
 
 // The result of a request, for which a thread can wait. The result of wait_until_durable has only a
 // status.
-struct Future {
+struct Future : std::enable_shared_from_this<Future> {
   bool is_done = false;
   // A wait has seen `is_done`. Until then, a rollback can still change `result`.
   bool is_received = false;
   TransactionResult result;
   RollbackNotice notice;  // If the status is kRollback.
+  // Set while the result is early and the session is open.
+  class ClientSession* early_session = nullptr;
+  Duration timeout{};
 };
 
 class ClientSession final : public Session {
@@ -78,11 +81,20 @@ class ClientSession final : public Session {
     ResultCallback callback;
     TransactionId transaction_id = 0;  // The id of an ExecuteRequest.
     bool is_lost = false;              // A crash has undone the result in the coordinator's queue.
+    Duration timeout{};
   };
 
   StatusOr<LoopDriver::Lock> lock_if_open();
   TransactionId submit_request(const Request& request, PendingRequest&& pending);
   void complete_request(size_t request_index, TransactionResult&& result);
+  // If the early `result` has become too old to be delivered, takes it and the future or the
+  // callback of `pending`, and returns true. The request then waits for its outcome, with a new
+  // timeout.
+  bool withhold_old_result(TransactionResult& result, PendingRequest& pending);
+  // Waits for up to `wait_time` at a time, and returns future.is_done. Does not use the session
+  // unless it is open, because another thread may destroy it during the wait.
+  static bool receive_future(SharedClient& client, LoopDriver::Lock& lock, Future& future,
+                             Duration wait_time);
   // The session's RollbackFilter.
   bool withdraw_lost_results(std::vector<TransactionId>& lost_ids);
   TransactionId start_or_log(const Request& request, ResultCallback callback);
@@ -96,6 +108,7 @@ class ClientSession final : public Session {
   std::vector<size_t> free_request_indexes_;
   // Includes each future that has an early result and is not received yet.
   std::vector<std::weak_ptr<Future>> early_futures_;
+  size_t pruned_future_count_ = 0;  // The size of early_futures_ after its last pruning.
 };
 
 }  // namespace minitx

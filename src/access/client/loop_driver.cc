@@ -113,8 +113,9 @@ void LoopDriver::queue_callback(const void* owner, Task callback) {
 }
 
 void LoopDriver::queue_result(const void* owner, ResultCallback&& callback,
-                              TransactionResult&& result) {
-  callbacks_.push_back({owner, nullptr, std::move(callback), std::move(result)});
+                              TransactionResult&& result, CallbackInterceptor interceptor) {
+  callbacks_.push_back(
+      {owner, nullptr, std::move(callback), std::move(result), std::move(interceptor)});
   schedule_callbacks();
 }
 
@@ -147,6 +148,7 @@ void LoopDriver::run_callbacks() {
   while (next_running_index_ < running_callbacks_.size()) {
     // cancel_callbacks changes only the later elements.
     QueuedCallback& callback = running_callbacks_[next_running_index_++];
+    if (callback.interceptor && callback.interceptor(callback)) continue;
     running_owner_ = callback.owner;
     running_transaction_id_ = callback.result.transaction_id;
     const bool is_dropped = is_stopped_;

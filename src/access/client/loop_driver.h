@@ -9,6 +9,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -25,6 +26,11 @@ class LoopDriver {
  public:
   using Lock = std::unique_lock<std::mutex>;
 
+  struct QueuedCallback;
+  // Runs under the mutex just before a callback would start. Returns true if it has taken the
+  // callback instead.
+  using CallbackInterceptor = std::function<bool(QueuedCallback&)>;
+
   // Has a task, or a callback with its argument, which would not fit in a task without an
   // allocation.
   struct QueuedCallback {
@@ -32,6 +38,7 @@ class LoopDriver {
     Task task;
     ResultCallback callback;
     TransactionResult result;
+    CallbackInterceptor interceptor;  // May be null.
   };
 
   static constexpr const void* kEveryOwner = nullptr;
@@ -59,7 +66,8 @@ class LoopDriver {
   void poll(Lock& lock, Duration timeout);
 
   void queue_callback(const void* owner, Task callback);
-  void queue_result(const void* owner, ResultCallback&& callback, TransactionResult&& result);
+  void queue_result(const void* owner, ResultCallback&& callback, TransactionResult&& result,
+                    CallbackInterceptor interceptor);
   // Calls `visit_result` with each result of `owner` whose callback has not started.
   void visit_queued_results(const void* owner,
                             absl::FunctionRef<void(TransactionResult&)> visit_result);

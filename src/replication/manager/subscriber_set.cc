@@ -32,8 +32,9 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
       subscriber->channel->send(WitnessHeartbeat{});
       return true;
     }
-    if (!decode_message<SubscriptionProbe>(message)) return false;
-    subscriber->channel->send(SubscriptionProbe{});
+    const auto probe = decode_message<SubscriptionProbe>(message);
+    if (!probe) return false;
+    subscriber->channel->send(*probe);
     subscriber->probe_time = scheduler_.get_time();
     subscribers_.splice(subscribers_.end(), subscribers_, subscriber);
     return true;

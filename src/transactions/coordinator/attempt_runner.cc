@@ -90,6 +90,7 @@ void AttemptRunner::send_prepares(Transaction& transaction) {
   transaction.tally.reset({client_id_, transaction.sequence}, shares.size());
   transaction.share_states.assign(shares.size(), {});
   transaction.read_data.assign(shares.size(), {});
+  transaction.skipped_reads = 0;
   transaction.participants.clear();
   for (const TransactionPlan::Share& share : shares) {
     transaction.participants.push_back({share.node_id, links_.get_link(share.node_id).get_token()});

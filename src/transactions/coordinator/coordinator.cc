@@ -20,7 +20,8 @@ constexpr Duration kStallCheckInterval = 500ms;
 constexpr Duration kMaxRevocationLead = 100ms;
 // A result that depends on more points is acknowledged only when durable.
 constexpr size_t kMaxEarlyPointCount = 64;
-// If no manager answers for this long, an item outside the known nodes counts as invalid.
+// If no manager answers for this long, a minitransaction with an item outside the known nodes
+// aborts.
 constexpr Duration kMaxMembershipWait = 3s;
 
 // Returns whether an item is outside `nodes`, and could be inside added or enlarged nodes.
@@ -90,18 +91,23 @@ Status Coordinator::merge_membership(Membership&& membership) {
       reverted_node_ids_.insert(node_id);
     }
   }
+  // Reverted servers can lack a node that has served.
+  const size_t min_node_count =
+      has_server_membership_ ? get_nodes().size() : links_.get_link_count();
   if (membership.version >= links_.get_membership().version &&
-      membership.nodes.size() >= get_nodes().size()) {
+      membership.nodes.size() >= min_node_count) {
+    has_server_membership_ = true;
     links_.set_membership(std::move(membership));
   }
   return {};
 }
 
-void Coordinator::handle_server_answer(bool is_manager) {
+void Coordinator::handle_server_answer(uint64_t confirmed_refresh_id) {
   finish_connecting({});
   std::vector<TransactionId> ready_ids;
   for (const auto& [transaction_id, waiter] : membership_waiters_) {
-    if (is_manager || !needs_newer_membership(waiter.minitransaction, get_nodes())) {
+    if (waiter.refresh_id <= confirmed_refresh_id ||
+        !needs_newer_membership(waiter.minitransaction, get_nodes())) {
       ready_ids.push_back(transaction_id);
     }
   }
@@ -268,11 +274,25 @@ TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& 
 
 void Coordinator::await_membership(Transaction& transaction, const Minitransaction& minitransaction,
                                    TimePoint deadline) {
-  membership_waiters_.emplace(transaction.id, MembershipWaiter{minitransaction, deadline});
+  membership_waiters_.emplace(transaction.id, MembershipWaiter{minitransaction, deadline,
+                                                               subscription_.refresh_membership()});
   transaction.deadline_timer.start_at(
       std::min(deadline, scheduler_.get_time() + kMaxMembershipWait),
-      [this, id = transaction.id] { end_membership_wait(id); });
-  subscription_.refresh_membership();
+      [this, id = transaction.id] { abort_membership_wait(id); });
+}
+
+void Coordinator::abort_membership_wait(TransactionId transaction_id) {
+  const Minitransaction& minitransaction = membership_waiters_.at(transaction_id).minitransaction;
+  // A node's reply may have brought the membership.
+  if (!needs_newer_membership(minitransaction, get_nodes()))
+    return end_membership_wait(transaction_id);
+  Transaction& transaction = *transactions_.at(transaction_id);
+  const Status error = transaction.plan.assign_transaction(minitransaction, get_nodes());
+  transaction.result = {.status = make_error(StatusCode::kAborted,
+                                             "no manager has confirmed the known nodes: {}",
+                                             error.message())};
+  membership_waiters_.erase(transaction_id);
+  finish_transaction(transaction);
 }
 
 void Coordinator::end_membership_wait(TransactionId transaction_id) {

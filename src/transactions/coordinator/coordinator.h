@@ -41,6 +41,11 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void wait_until_durable(SessionId session_id, Duration timeout, StatusCallback callback);
   void get_outcome(SessionId session_id, TransactionId transaction_id, Duration timeout,
                    ResultCallback callback);
+  // Call just before the application receives an early result. If that is too old by now (S11),
+  // takes `result` and returns true; get_outcome then gives it once it is durable or undone.
+  bool withhold_old_result(SessionId session_id, TransactionResult& result) {
+    return sessions_.at(session_id)->withhold_old_result(result);
+  }
   std::optional<RollbackNotice> get_rollback_notice(SessionId session_id) const;
   const RollbackNotice& get_last_notice(SessionId session_id) const {
     return sessions_.at(session_id)->get_last_notice();
@@ -68,7 +73,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void handle_link_up(NodeId node_id) override;
   void handle_link_down(NodeId node_id, bool was_ready) override;
   Status merge_membership(Membership&& membership) override;
-  void handle_server_answer(bool is_manager) override;
+  void handle_server_answer(uint64_t confirmed_refresh_id) override;
   void handle_subscription_failure(const Status& reason) override;
   ProofReply answer_proof_request(const ProofRequest& request) override;
   void claim_data_losses() override;
@@ -86,6 +91,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void await_membership(Transaction& transaction, const Minitransaction& minitransaction,
                         TimePoint deadline);
   void end_membership_wait(TransactionId transaction_id);
+  void abort_membership_wait(TransactionId transaction_id);
   void start_deadline_timer(Transaction& transaction, TimePoint deadline);
   void handle_deadline(Transaction& transaction);
   // Ends each event that has called the runner.
@@ -124,10 +130,13 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   struct MembershipWaiter {
     Minitransaction minitransaction;
     TimePoint deadline;
+    uint64_t refresh_id;
   };
   // The transactions with an item outside the known nodes, until a membership has that item or a
   // manager confirms the known one.
   absl::btree_map<TransactionId, MembershipWaiter> membership_waiters_;
+  // Until then the nodes are those of the cluster file, which can list planned ones.
+  bool has_server_membership_ = false;
   bool is_connected_ = false;
   Status subscription_error_;
   StatusCallback connect_callback_;

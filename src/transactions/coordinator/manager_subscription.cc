@@ -56,7 +56,8 @@ void ManagerSubscription::handle_manager_answer() {
   schedule_heartbeat();
   min_inquiry_time_ = TimePoint::min();
   reload_timer_.cancel();
-  observer_.handle_server_answer(true);
+  if (sent_refresh_id_ < refresh_id_) probe_manager();
+  observer_.handle_server_answer(confirmed_refresh_id_);
 }
 
 void ManagerSubscription::schedule_heartbeat() {
@@ -68,6 +69,7 @@ void ManagerSubscription::schedule_heartbeat() {
 
 void ManagerSubscription::open_connection() {
   heartbeat_timer_.cancel();
+  sent_refresh_id_ = confirmed_refresh_id_;
   channel_.connect(addresses_[manager_index_])
       .send(Hello{.cluster_id = cluster_id_,
                   .purpose = ConnectionPurpose::kSubscriber,
@@ -79,22 +81,27 @@ void ManagerSubscription::open_connection() {
 void ManagerSubscription::probe_manager() {
   if (!is_subscription_intact()) return announce_wait();
   if (channel_.get_state() != ChannelState::kAnswered) return;
-  channel_.get_channel().send(SubscriptionProbe{});
+  send_probe();
   channel_.await_answer();
 }
 
-void ManagerSubscription::refresh_membership() {
+void ManagerSubscription::send_probe() {
+  sent_refresh_id_ = refresh_id_;
+  channel_.get_channel().send(SubscriptionProbe{refresh_id_});
+}
+
+uint64_t ManagerSubscription::refresh_membership() {
   min_inquiry_time_ = TimePoint::min();
-  if (is_subscription_intact()) return probe_manager();
-  inquiry_.start_inquiry();
+  ++refresh_id_;
+  is_subscription_intact() ? probe_manager() : inquiry_.start_inquiry();
+  return refresh_id_;
 }
 
 void ManagerSubscription::announce_wait() {
   if (scheduler_.get_time() < min_announcement_time_) return;
   min_announcement_time_ = scheduler_.get_time() + kMinAnnouncementInterval;
   if (!is_subscription_intact()) return inquiry_.start_inquiry();
-  if (channel_.get_state() == ChannelState::kAnswered)
-    channel_.get_channel().send(SubscriptionProbe{});
+  if (channel_.get_state() == ChannelState::kAnswered) send_probe();
 }
 
 Status ManagerSubscription::handle_message(ByteView message) {
@@ -116,8 +123,9 @@ Status ManagerSubscription::handle_message(ByteView message) {
       refusal && refusal->code == StatusCode::kUnavailable) {
     witness_link_.set_standby_address(channel_.get_address());
   }
-  if (!decode_message<SubscriptionProbe>(message) &&
-      !decode_message<MembershipUnchanged>(message)) {
+  if (const auto probe = decode_message<SubscriptionProbe>(message)) {
+    confirmed_refresh_id_ = std::min(probe->refresh_id, sent_refresh_id_);
+  } else if (!decode_message<MembershipUnchanged>(message)) {
     MINITX_RETURN_IF_ERROR(merge_message(message));
     if (get_message_type(message) != Membership::kType) return {};
   }
@@ -160,7 +168,7 @@ void ManagerSubscription::handle_manager_addresses(std::vector<std::string> addr
   reload_timer_.cancel();
   witness_link_.start();
   update_addresses(std::move(addresses));
-  observer_.handle_server_answer(false);
+  observer_.handle_server_answer(confirmed_refresh_id_);
 }
 
 bool ManagerSubscription::set_addresses(std::vector<std::string> preferred_addresses) {

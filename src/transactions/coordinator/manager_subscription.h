@@ -23,9 +23,9 @@ class ManagerSubscription final : private ReconnectingChannel::Owner,
  public:
   class Observer : public WitnessLink::Observer {
    public:
-    // The server has no newer membership than the merged one. Only a manager's is certainly
-    // current.
-    virtual void handle_server_answer(bool is_manager) = 0;
+    // The merged membership is at least as new as a manager's was after the call of
+    // refresh_membership that returned `confirmed_refresh_id`, which may be 0.
+    virtual void handle_server_answer(uint64_t confirmed_refresh_id) = 0;
     virtual void handle_subscription_failure(const Status& reason) = 0;
   };
 
@@ -39,8 +39,8 @@ class ManagerSubscription final : private ReconnectingChannel::Owner,
   // Subscribes anew unless the manager answers. A manager that is paused or has lost power does
   // not close the connection. Without a manager, it acts as announce_wait.
   void probe_manager();
-  // Observer::handle_server_answer follows once any server answers.
-  void refresh_membership();
+  // Observer::handle_server_answer follows once any server answers. Returns a growing id.
+  uint64_t refresh_membership();
   // Asks to get the next failure entry before the subscribers that start to wait later. Without a
   // manager, asks a replica for it.
   void announce_wait();
@@ -57,6 +57,7 @@ class ManagerSubscription final : private ReconnectingChannel::Owner,
   }
   void open_connection() override;
   void follow_leader(size_t index);
+  void send_probe();
   void handle_manager_answer();
   void schedule_heartbeat();
   Status handle_message(ByteView message) override;
@@ -87,6 +88,9 @@ class ManagerSubscription final : private ReconnectingChannel::Owner,
   ReconnectingChannel channel_;
   size_t manager_index_ = 0;
   TimePoint min_announcement_time_ = TimePoint::min();
+  uint64_t refresh_id_ = 0;
+  uint64_t sent_refresh_id_ = 0;  // On this connection.
+  uint64_t confirmed_refresh_id_ = 0;
   Status last_refusal_;
   std::set<std::string> refusing_hosts_;
   LeaderWatcher watcher_;

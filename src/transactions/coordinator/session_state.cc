@@ -25,6 +25,16 @@ TransactionResult make_unknown_result(TransactionId transaction_id) {
       .transaction_id = transaction_id};
 }
 
+void abort_lost_result(TransactionResult& result) {
+  result = {
+      .status = make_error(
+          StatusCode::kAborted,
+          "a crash undid the minitransaction before its result was delivered: transaction_id={}",
+          result.transaction_id),
+      .transaction_id = result.transaction_id,
+      .attempt_count = result.attempt_count};
+}
+
 SessionState::SessionState(SessionId id, SessionOptions options, RollbackFilter rollback_filter,
                            Context& context)
     : id_(id),
@@ -44,12 +54,28 @@ const DependencyVector& SessionState::get_vector() {
 void SessionState::add_early_result(const Transaction& transaction) {
   early_results_.push_back(
       {transaction.id, transaction.vector, context_.scheduler.get_time(), ++last_serial_, {}});
+  serials_.emplace(transaction.id, last_serial_);
   for (const TransactionPlan::Share& share : transaction.plan.get_shares()) {
     early_results_.back().participant_ids.push_back(share.node_id);
   }
   context_.durability.merge_vector(transaction.vector, vector_);
   if (!awaited_point_) handle_persisted_point();
   if (options_.on_durability_overdue && !overdue_timer_.is_pending()) report_overdue_results();
+}
+
+bool SessionState::withhold_old_result(TransactionResult& result) {
+  const auto serial = serials_.find(result.transaction_id);
+  if (serial == serials_.end()) return false;
+  EarlyResult& early_result =
+      *std::ranges::lower_bound(early_results_, serial->second, {}, &EarlyResult::serial);
+  context_.durability.prune_vector(early_result.vector);
+  if (early_result.vector.empty() || get_oldest_origin_time(early_result.vector) >=
+                                         context_.scheduler.read_clock() - kSpeculationLimit) {
+    return false;
+  }
+  add_unknown_outcome(result.transaction_id);
+  early_result.withheld_result = std::make_unique<TransactionResult>(std::move(result));
+  return true;
 }
 
 void SessionState::stop_awaiting_point() {
@@ -60,9 +86,16 @@ void SessionState::stop_awaiting_point() {
 void SessionState::handle_persisted_point() {
   stop_awaiting_point();
   for (; !early_results_.empty(); early_results_.pop_front()) {
-    DependencyVector& vector = early_results_.front().vector;
+    EarlyResult& result = early_results_.front();
+    DependencyVector& vector = result.vector;
     context_.durability.prune_vector(vector);
-    if (vector.empty()) continue;
+    if (vector.empty()) {
+      serials_.erase(result.transaction_id);
+      if (result.withheld_result == nullptr) continue;
+      result.withheld_result->durable = true;
+      set_outcome(std::move(*result.withheld_result));
+      continue;
+    }
     awaited_point_ = vector.front();
     context_.point_waiters.add_waiter(vector.front(), id_);
     break;
@@ -106,6 +139,12 @@ void SessionState::handle_failure_entries(absl::btree_set<NodeId>& lost_node_ids
     fail_durability_waiters(std::exchange(partial_loss_, {}));
   std::erase_if(early_results_, [&](const EarlyResult& result) {
     if (durability.is_lost(result.vector)) {
+      serials_.erase(result.transaction_id);
+      if (result.withheld_result != nullptr) {
+        abort_lost_result(*result.withheld_result);
+        set_outcome(std::move(*result.withheld_result));
+        return true;
+      }
       unpublished_ids_.push_back(result.transaction_id);
       for (const Point& point : result.vector) {
         if (durability.get_failure_log().is_lost(point.node_id, point.lsn)) {
@@ -163,7 +202,7 @@ void SessionState::report_overdue_results() {
     last_overdue_serial_ = result->serial;
     DependencyVector vector = result->vector;
     context_.durability.prune_vector(vector);
-    if (!vector.empty()) {
+    if (!vector.empty() && result->withheld_result == nullptr) {
       context_.callbacks.post_call(id_, options_.on_durability_overdue, result->transaction_id);
     }
   }
@@ -221,11 +260,12 @@ void SessionState::add_unknown_outcome(TransactionId transaction_id) {
 }
 
 void SessionState::set_outcome(TransactionResult result) {
-  outcome_waiters_.remove_if([&](Waiter<ResultCallback>& waiter) {
-    if (waiter.key != result.transaction_id) return false;
-    context_.callbacks.post_result(id_, std::move(waiter.callback), TransactionResult(result));
-    return true;
-  });
+  const auto [first, last] = outcome_waiters_.equal_range(result.transaction_id);
+  for (auto waiter = first; waiter != last; ++waiter) {
+    context_.callbacks.post_result(id_, std::move(waiter->second.callback),
+                                   TransactionResult(result));
+  }
+  outcome_waiters_.erase(first, last);
   const auto found = late_outcomes_.find(result.transaction_id);
   if (found != late_outcomes_.end()) found->second = std::move(result);
 }
@@ -246,11 +286,12 @@ void SessionState::get_outcome(TransactionId transaction_id, Duration timeout,
     return context_.callbacks.post_result(id_, std::move(callback),
                                           TransactionResult(*found->second));
   }
-  const auto waiter = outcome_waiters_.emplace(outcome_waiters_.end(), transaction_id,
-                                               std::move(callback), context_.scheduler);
-  waiter->timer.start_after(timeout, [this, waiter] {
-    context_.callbacks.post_result(id_, std::move(waiter->callback),
-                                   make_unknown_result(waiter->key));
+  const auto waiter = outcome_waiters_.emplace(
+      std::piecewise_construct, std::tuple(transaction_id),
+      std::forward_as_tuple(transaction_id, std::move(callback), context_.scheduler));
+  waiter->second.timer.start_after(timeout, [this, waiter] {
+    context_.callbacks.post_result(id_, std::move(waiter->second.callback),
+                                   make_unknown_result(waiter->first));
     outcome_waiters_.erase(waiter);
   });
 }

@@ -3,9 +3,12 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <list>
+#include <map>
+#include <memory>
 #include <optional>
 
 #include "coordinator/callback_queue.h"
@@ -47,6 +50,8 @@ class SessionState {
 
   // Precondition: its vector is pruned, not empty, not lost, and watched.
   void add_early_result(const Transaction& transaction);
+  // See Coordinator::withhold_old_result.
+  bool withhold_old_result(TransactionResult& result);
   // Returns whether the oldest result that is not durable yet has at most the id `last_id`.
   bool is_awaiting_durability(TransactionId last_id) const {
     return !early_results_.empty() && early_results_.front().transaction_id <= last_id;
@@ -79,6 +84,7 @@ class SessionState {
     TimePoint ack_time;
     uint64_t serial;
     absl::InlinedVector<NodeId, 4> participant_ids;
+    std::unique_ptr<TransactionResult> withheld_result;  // Null if the application may have it.
   };
   // Waits for the early results up to the serial `key`, or for the outcome of the transaction
   // `key`.
@@ -107,6 +113,7 @@ class SessionState {
   uint64_t failed_compare_hash_ = 0;
 
   std::deque<EarlyResult> early_results_;
+  absl::flat_hash_map<TransactionId, uint64_t> serials_;  // Of early_results_.
   uint64_t last_serial_ = 0;
   DependencyVector vector_;
   // A point of the oldest early result.
@@ -123,10 +130,12 @@ class SessionState {
   Status next_execution_error_;  // The same, for check_new_work.
 
   absl::btree_map<TransactionId, std::optional<TransactionResult>> late_outcomes_;
-  std::list<Waiter<ResultCallback>> outcome_waiters_;
+  std::multimap<TransactionId, Waiter<ResultCallback>> outcome_waiters_;
 };
 
 // Returns the result of a transaction whose outcome is not known yet.
 TransactionResult make_unknown_result(TransactionId transaction_id);
+// Replaces an early result that a crash has undone, and that the application has not received.
+void abort_lost_result(TransactionResult& result);
 
 }  // namespace minitx

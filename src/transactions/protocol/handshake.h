@@ -125,7 +125,9 @@ struct MembershipUnchanged {
 // entries first to the subscribers with a recent probe, in the order of the probes.
 struct SubscriptionProbe {
   static constexpr MessageType kType = 5;
-  MINITX_FIELDS()
+  // The answer follows every membership that the manager had when this probe arrived.
+  uint64_t refresh_id = 0;
+  MINITX_FIELDS(refresh_id)
 };
 
 // A replica answers a kSubscriber connection once: with the FailureEntries and the Membership that

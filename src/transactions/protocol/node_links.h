@@ -170,6 +170,8 @@ class NodeLinks {
             Scheduler& scheduler, Network& network, LinkObserver& observer);
 
   // The reference stays valid. Precondition: the membership or the failure log has `node_id`.
+  // Returns the highest node id that get_link has had, plus 1.
+  size_t get_link_count() const { return links_.size(); }
   NodeLink& get_link(NodeId node_id);
   // Announces that a reply is due. If the primary stays silent, its link prepares for a failover.
   void expect_reply(NodeId node_id);

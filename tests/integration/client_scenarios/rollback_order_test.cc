@@ -1,5 +1,6 @@
 // The order of an early result and of the rollback notice that undoes it.
 #include <future>
+#include <thread>
 
 #include "minitx/c_packed.h"
 #include "scenario.h"
@@ -64,6 +65,66 @@ TEST_F(RollbackOrderTest, QueuedCallbackGetsNoLostResult) {
     EXPECT_FALSE(result.committed);
     EXPECT_THAT(notice.value().transaction_ids, testing::ElementsAre(received.transaction_id));
     return true;
+  });
+}
+
+// No thread reads the failure entry before the callback is due.
+TEST_F(RollbackOrderTest, CallbackBehindASlowOneGetsNoLostResult) {
+  repeat_until_early([&] {
+    std::promise<void> started;
+    std::promise<void> resumed;
+    std::promise<TransactionResult> delivered;
+    request_fault("freeze_disk");
+    // Holds the background thread until both callbacks are queued, so that they form one batch.
+    std::promise<void> queued;
+    client_->schedule_callback(0s, [&, future = queued.get_future().share()] {
+      started.set_value();
+      future.wait();
+    });
+    started.get_future().wait();
+    client_->schedule_callback(0s, [future = resumed.get_future().share()] { future.wait(); });
+    session_->execute_async(increment_, kEarly,
+                            [&](const auto& result) { delivered.set_value(result); });
+    const bool is_early =
+        session_->execute(Minitransaction().compare(0, 0, "\1"), {Acknowledgment::kEarly, 1s})
+            .committed;
+    queued.set_value();
+    request_fault("restart_after_power_loss");
+    // The speculation limit must expire, however fast the restart was.
+    std::this_thread::sleep_for(200ms);
+    resumed.set_value();
+    const TransactionResult result = delivered.get_future().get();
+    client_.reset();
+    EXPECT_TRUE(!is_early || result.status.code() == StatusCode::kAborted) << result.committed;
+    return is_early;
+  });
+}
+
+TEST_F(RollbackOrderTest, OldEarlyResultIsDeliveredOnceItIsDurable) {
+  repeat_until_early([&] {
+    std::promise<void> started;
+    std::promise<void> resumed;
+    std::promise<TransactionResult> delivered;
+    client_->schedule_callback(0s, [&, future = resumed.get_future().share()] {
+      started.set_value();
+      future.wait();
+    });
+    started.get_future().wait();
+    request_fault("freeze_disk");
+    session_->execute_async(increment_, kEarly,
+                            [&](const auto& result) { delivered.set_value(result); });
+    const bool is_early =
+        session_->execute(Minitransaction().compare(0, 0, "\1"), {Acknowledgment::kEarly, 1s})
+            .committed;
+    std::this_thread::sleep_for(200ms);
+    resumed.set_value();
+    std::future<TransactionResult> future = delivered.get_future();
+    EXPECT_EQ(future.wait_for(100ms), std::future_status::timeout);
+    request_fault("heal_disk");
+    const TransactionResult result = future.get();
+    client_.reset();
+    EXPECT_TRUE(!is_early || (result.committed && result.durable)) << result.status.message();
+    return is_early;
   });
 }
 

@@ -104,6 +104,18 @@ TEST_F(AllocationTest, FailureListsEveryFailedItem) {
   EXPECT_THAT(execute_prepare(transaction).failed_positions, ElementsAre(0, 2, 3));
 }
 
+TEST_F(AllocationTest, FailedCompareWaitsForTheHolderOfTheLastClearBit) {
+  write_bytes(0, "\x7f");
+  ScriptedClient::Attempt holder =
+      client_.create_attempt(Minitransaction().allocate(0, 0, 1).write(1, 0, "a"));
+  for (const NodeId node_id : {0, 1}) client_.deliver_prepare(holder, node_id);
+  ScriptedClient::Attempt attempt =
+      client_.create_attempt(Minitransaction().allocate(0, 0, 1).compare(0, 8, "a"));
+  client_.deliver_prepare(attempt, 0);
+  client_.deliver_commit(holder, 0);
+  EXPECT_THAT(client_.get_reply(attempt, 0).failed_positions, ElementsAre(0, 1));
+}
+
 TEST_F(AllocationTest, FailedCompareWaitsForAnUpdateOfTheFullBitmap) {
   write_bytes(0, "\xff");
   ScriptedClient::Attempt holder =

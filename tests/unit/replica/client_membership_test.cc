@@ -83,14 +83,47 @@ TEST_F(ClientMembershipTest, FirstRequestReachesAnAddedNodeWhileAReplicaIsSilent
   EXPECT_EQ(read_counter(1), 1);
 }
 
-TEST_F(ClientMembershipTest, ItemOutsideTheMembershipIsInvalidEvenIfNoServerAnswers) {
+TEST_F(ClientMembershipTest, ItemOutsideTheMembershipIsInvalidOnlyAfterAConfirmation) {
   const Minitransaction transaction = Minitransaction().read(1, 0, 1);
-  EXPECT_THAT(execute(transaction).status.message(), testing::HasSubstr("node_id=1 node_count=1"));
+  const Status status = execute(transaction).status;
+  EXPECT_THAT(status.message(), testing::HasSubstr("node_id=1 node_count=1"));
+  EXPECT_EQ(status.code(), StatusCode::kAborted);
   for (size_t index = 0; index < 3; ++index) isolate_machine(get_replica(index));
   const WorldTime start_time = world_.get_time();
-  EXPECT_EQ(execute(transaction, {.timeout = 100ms}).status.code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(execute(transaction, {.timeout = 100ms}).status.code(), StatusCode::kAborted);
   EXPECT_LT(world_.get_time() - start_time, 110ms);
   EXPECT_EQ(coordinator_->get_transaction_count(), 0);
+  world_.get_network().heal_partitions();
+  world_.run_for(10s);
+  EXPECT_EQ(execute(transaction).status.code(), StatusCode::kInvalidArgument);
+}
+
+TEST_F(ClientMembershipTest, DelayedMembershipConfirmsNothing) {
+  submit_change(EnlargeNode{0, 2 * kNodeBytes});
+  submit_change(EnlargeNode{0, 3 * kNodeBytes});
+  std::optional<TransactionResult> result;
+  for (size_t index = 0; index < 3; ++index) {
+    world_.get_network().partition_hosts(get_replica(index).address,
+                                         client_process_.get_host_name());
+  }
+  coordinator_->execute(session_id_, Minitransaction().add(0, 2 * kNodeBytes, 1), {},
+                        [&](const TransactionResult& value) { result = value; });
+  world_.get_network().unblock_link(get_manager().address, client_process_.get_host_name());
+  world_.run_for(100ms);
+  world_.get_network().heal_partitions();
+  wait_until([&] { return result.has_value(); });
+  EXPECT_EQ(result->status.message(), "");
+}
+
+TEST_F(ClientMembershipTest, FirstMembershipReplacesThePlannedNodesOfTheFile) {
+  world_.get_network().heal_partitions();
+  ClusterConfig config = config_;
+  config.nodes.push_back({kNodeBytes, {{"planned:1"}}});
+  coordinator_ = std::make_unique<Coordinator>(config, client_process_, client_process_);
+  world_.run_for(1s);
+  EXPECT_EQ(coordinator_->get_nodes().size(), 1);
+  submit_change(EnlargeNode{0, 2 * kNodeBytes});
+  EXPECT_EQ(coordinator_->get_nodes()[0].size_bytes, 2 * kNodeBytes);
 }
 
 TEST_F(ClientMembershipTest, UpdateThatAwaitsTheMembershipOutlivesItsSession) {

@@ -1,5 +1,7 @@
 #include "node/locking/lock_table.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 
 namespace minitx {
@@ -92,7 +94,7 @@ LockOwner* LockTable::find_conflicting_waiter(const LockOwner& owner, Filter fil
       const Access part = clip_to_bucket(access, bucket);
       LockOwner* waiter = find_waiter(bucket, part, owner.get_position(),
                                       [&](const LockOwner& other, const Access& other_access) {
-                                        return filter(other) && has_conflict(part, other_access);
+                                        return has_conflict(part, other_access) && filter(other);
                                       });
       if (waiter != nullptr) return waiter;
     }
@@ -112,9 +114,20 @@ LockOwner* LockTable::find_batched_waiter(const LockOwner& owner) const {
 
 LockOwner* LockTable::find_unstalled_waiter(const LockOwner& owner) const {
   if (stalled_holder_count_ == 0) return find_earlier_waiter(owner);
-  return find_conflicting_waiter(owner, [](const LockOwner& waiter) {
-    const LockOwner* holder = find_root_holder(waiter);
-    return holder == nullptr || !holder->is_stalled;
+  // The waiters share their chains, so each is walked once.
+  absl::flat_hash_set<const LockOwner*> stalled_waiters;
+  return find_conflicting_waiter(owner, [&](const LockOwner& waiter) {
+    const LockOwner* root = &waiter;
+    while (root != nullptr && root->state != LockOwner::State::kHolding &&
+           !stalled_waiters.contains(root)) {
+      root = root->blocker;
+    }
+    if (root == nullptr || (root->state == LockOwner::State::kHolding && !root->is_stalled))
+      return true;
+    for (const LockOwner* member = &waiter; member != root; member = member->blocker) {
+      stalled_waiters.insert(member);
+    }
+    return false;
   });
 }
 
@@ -145,6 +158,7 @@ void LockTable::enqueue_waiter(LockOwner& owner, LockOwner& blocker) {
   batched_waiter_count_ += owner.is_batched ? 1 : 0;
   owner.state = LockOwner::State::kWaiting;
   owner.blocker = &blocker;
+  owner.blocked_index = blocker.blocked_owners.size();
   blocker.blocked_owners.push_back(&owner);
 }
 
@@ -190,7 +204,10 @@ void LockTable::dequeue_waiter(LockOwner& owner) {
   if (owner.blocker == nullptr) {
     ready_waiters_.erase(get_ready_key(owner));
   } else {
-    std::erase(std::exchange(owner.blocker, nullptr)->blocked_owners, &owner);
+    std::vector<LockOwner*>& owners = std::exchange(owner.blocker, nullptr)->blocked_owners;
+    owners.back()->blocked_index = owner.blocked_index;
+    owners[owner.blocked_index] = owners.back();
+    owners.pop_back();
   }
   owner.state = LockOwner::State::kIdle;
 }

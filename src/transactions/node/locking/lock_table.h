@@ -36,6 +36,7 @@ struct LockOwner {
   bool is_stalled = false;  // For a holder: its decision is overdue.
   TimePoint hold_time;
   LockOwner* blocker = nullptr;  // Set for a waiter that is not ready.
+  size_t blocked_index = 0;      // In blocker->blocked_owners.
   std::vector<LockOwner*> blocked_owners;
 };
 

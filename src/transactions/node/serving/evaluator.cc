@@ -65,14 +65,14 @@ void Evaluator::choose_allocations(const Request& request, bool respects_waiters
   const auto choose_bits = [&](BitAllocator::BitFilter filter) {
     return allocator_.choose_bits(begin_offset, bitmap, demands, filter);
   };
-  if (evaluation_.result == Evaluation::Result::kFailedCompare) {
-    // The request takes no bit, so a locked clear bit is no reason to wait.
-    choose_bits([](uint64_t, std::span<uint8_t>) {});
-    return;
-  }
   const auto mark_unavailable = [&](uint64_t offset, std::span<uint8_t> window) {
     locks_.mark_held_bits(offset, window);
   };
+  if (evaluation_.result == Evaluation::Result::kFailedCompare) {
+    // The request takes no bit, but the holder of a clear bit may have committed already.
+    choose_bits(mark_unavailable);
+    return;
+  }
   const auto mark_contended = [&](uint64_t offset, std::span<uint8_t> window) {
     mark_unavailable(offset, window);
     if (respects_waiters) locks_.mark_awaited_bits(request.get_position(), offset, window);
