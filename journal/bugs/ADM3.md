@@ -13,3 +13,15 @@ One case cannot be detected: the log's tail and `log.confirmation` are both lost
 **Cost.** A durable update of a sole replica still waits for two syncs. Under load the second no longer carries the next records, so the disk gets up to twice as many syncs; not measured on a real disk. The simulated `SlowDiskTest` with 40 ms syncs rose from 0.36 to 0.48 commits per sync.
 
 **Test.** `DamageTest.SoleReplicaReportsTheTruncationOfItsLastDurableUpdate`, `InspectionReportsATruncationBelowTheStoredPersistedLsn`, `SoleReplicaStartsWithADamagedConfirmation`.
+
+## Damage to the confirmation too
+
+**Found by** an independent model-run test of suspected losses. One flipped bit in the last frame and one in `log.confirmation` made a sole replica start without its last durable update, and `inspect` called it intact.
+
+**Cause.** A start ignored a damaged confirmation, and then took the invalid frame for a torn tail.
+
+**Fix.** The file has two copies in different sectors, written together. No crash damages a copy, so if both are damaged, an invalid frame at the end of the log is reported. `inspect` names a damaged copy.
+
+**Cost.** No further write. With both copies damaged, an intact log in a recycled segment can be reported as damaged.
+
+**Test.** `ConfirmationDamageTest`.

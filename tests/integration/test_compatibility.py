@@ -71,7 +71,7 @@ def test_killed_cluster_recovers_every_byte(released_cluster, replica_count):
 
     # An earlier release must refuse the directories: it would take the new records for damage.
     for path in [directory / f"metadata.{index}" for directory in directories for index in [0, 1]]:
-        assert path.read_bytes()[8:16] == b"MTXM" + (4).to_bytes(4, "little"), path
+        assert path.read_bytes()[8:16] == b"MTXM" + (5).to_bytes(4, "little"), path
 
     # On a full disk, the first start needs the release's zero-filled free segment.
     assert not list(cluster.directory.glob("node-*/log-??????"))
@@ -115,6 +115,7 @@ def test_updates_in_host_journals_are_recovered(allocate_cluster):
         cluster.stop("--kill")
     logs = [path.read_text() for path in cluster.directory.glob("node-*.log")]
     assert sum("records are recovered from the host journal" in log for log in logs) >= 2
+    assert not list(cluster.directory.glob("*/host.journal"))
 
 
 def test_forced_cluster_resolves_its_open_votes_as_its_release(allocate_cluster, replica_count):

@@ -1,8 +1,11 @@
 """`minitx release`, and the move of a node's only replica."""
 
+import os
 import shutil
+import subprocess
 
-from local_cluster import run_minitx
+import pytest
+from local_cluster import MINITX, run_minitx
 from loopback_hosts import reserve_hosts, start_on_hosts
 
 
@@ -30,6 +33,28 @@ def test_whole_host_moves_and_its_old_directories_do_not_serve(allocate_cluster)
     finally:
         run_minitx("down", "--kill", "--cluster", old_file)
     assert run_minitx("node", "--node", 0, "--cluster", old_file, check=False).returncode == 2
+
+
+def test_release_refuses_a_copy_while_its_source_exists(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.stop()
+    source, (new_host,) = cluster.directory / "node-0-0", reserve_hosts(1)
+    copy = shutil.copytree(source, cluster.directory / "copy")
+    result = run_minitx("release", copy, "--to", f"{new_host}:7500", check=False)
+    assert result.returncode != 0 and f"source_directory={source}" in result.stderr
+    assert (copy / "membership.0").read_bytes() == (source / "membership.0").read_bytes()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace requires root")
+def test_release_on_another_host_needs_a_statement(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.stop()
+    # The new namespace has no address.
+    command = ["unshare", "--net", MINITX, "release", cluster.directory / "node-0-0",
+               "--to", f"{reserve_hosts(1)[0]}:7500"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode != 0 and "may be a copy" in result.stderr
+    subprocess.run([*command, "--source-gone"], check=True)
 
 
 def test_invalid_releases_and_moves_change_nothing(start_cluster, tmp_path):

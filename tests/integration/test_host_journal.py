@@ -1,5 +1,6 @@
 """Updates that the followers have only in the journal of their host's proxy."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -10,7 +11,8 @@ from pathlib import Path
 
 import pytest
 from counter_load import CounterLoad
-from local_cluster import kill_process, run_minitx, wait_until
+from known_bugs import expect_known_bug
+from local_cluster import kill_process, run_minitx, run_program, wait_until
 from loopback_hosts import reserve_hosts
 
 import minitx
@@ -22,7 +24,8 @@ OTHER_USER_ID = 65532
 
 
 def get_journal_link(replica):
-    return Path(replica["data_directory"]) / "host.journal"
+    directory = Path(replica["data_directory"])
+    return max(directory.glob("host.journal.*"), default=directory / "host.journal")
 
 
 def wait_for_journals(cluster, node_count=1):
@@ -127,6 +130,62 @@ def test_copy_of_a_data_directory_includes_the_journal(cluster):
     assert read_counter(cluster) == expected_counter
 
 
+def copy_over_crashed_follower(cluster, follower, copy):
+    """Returns whether the copy has left the file unchanged that other followers may link."""
+    shared_file = cluster.directory / "shared"
+    os.link(get_journal_link(follower), shared_file)
+    contents = shared_file.read_bytes()
+    run_program("cp", "-r", f"{copy}/.", follower["data_directory"])
+    return shared_file.read_bytes() == contents
+
+
+def test_copy_from_an_earlier_run_overwrites_no_journal(cluster, tmp_path):
+    _, followers, _ = crash_after_journaled_updates(cluster)
+    for follower in followers:
+        shutil.copytree(follower["data_directory"], tmp_path / follower["address"])
+    cluster.start()
+    wait_for_journals(cluster)
+    cluster.stop("--kill")
+    linked_followers = [each for each in followers if get_journal_link(each).exists()]
+    follower = linked_followers[0]
+    assert copy_over_crashed_follower(cluster, follower, tmp_path / follower["address"])
+
+
+def copy_paused_follower(follower, destination):
+    os.kill(follower["pid"], signal.SIGSTOP)
+
+    def copy_directory():
+        """Fails if a rename was in flight."""
+        with contextlib.suppress(shutil.Error):
+            return shutil.copytree(follower["data_directory"], destination, dirs_exist_ok=True)
+
+    return wait_until(copy_directory, "a copy of the directory")
+
+
+def test_copy_of_a_running_follower_overwrites_no_journal_later(cluster, tmp_path):
+    follower = cluster.get_replicas(0, "follower")[0]
+    copy = copy_paused_follower(follower, tmp_path / "copy")
+    os.kill(follower["pid"], signal.SIGCONT)
+    with CounterLoad(cluster, node_count=1) as load:
+        load.wait_for_commits()
+        wait_until(lambda: not (copy / get_journal_link(follower).name).exists(), "a new name")
+    wait_for_journals(cluster)
+    cluster.stop("--kill")
+    assert copy_over_crashed_follower(cluster, follower, copy)
+
+
+def test_copy_from_the_last_seconds_overwrites_no_journal(cluster, tmp_path):
+    (follower, _), _ = commit_through_journals(cluster)
+    copy = copy_paused_follower(follower, tmp_path / "copy")
+    cluster.run("exec", "add 0 0 1", "--timeout", "1s", check=False)
+    kill_process(cluster.find_proxy_pid())
+    cluster.stop("--kill")
+    is_unchanged = copy_over_crashed_follower(cluster, follower, copy)
+    # A slow copy lets the primary drop the paused follower, whose journal then stays unchanged.
+    with expect_known_bug("COPY2", is_race=True):
+        assert is_unchanged
+
+
 def test_replacement_and_backup_get_the_journaled_updates(cluster, allocate_cluster, tmp_path):
     primary, _, expected_counter = crash_after_journaled_updates(cluster)
     shutil.rmtree(primary["data_directory"])
@@ -153,7 +212,8 @@ def test_damaged_journal_is_reported_and_loses_nothing(cluster, damage):
     cluster.start()
     cluster.wait_until_healthy()
     assert read_counter(cluster) == expected_counter
-    assert str(path) in (cluster.directory / f"{path.parent.name}.log").read_text()
+    log = (cluster.directory / f"{path.parent.name}.log").read_text()
+    assert str(path).rpartition("-")[0] in log
 
 
 @pytest.mark.parametrize("target", ["primary", "follower", "proxy"])
@@ -175,7 +235,8 @@ def test_followers_of_different_nodes_share_a_file(allocate_cluster):
     cluster = create_cluster(allocate_cluster, node_count=20)
     cluster.start("--format")
     wait_for_journals(cluster, node_count=20)
-    links = list(cluster.directory.glob("*/host.journal"))
+    cluster.stop("--kill")
+    links = list(cluster.directory.glob("*/host.journal.*"))
     # Two files for each of at most eight threads.
     assert len({link.stat().st_ino for link in links}) <= 16 < len(links)
 

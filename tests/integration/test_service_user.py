@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from known_bugs import expect_known_bug
-from local_cluster import MINITX, REPOSITORY, run_minitx, run_program, wait_until
+from local_cluster import MINITX, REPOSITORY, kill_process, run_minitx, run_program, wait_until
 from loopback_hosts import reserve_hosts
 from mounts import pause_process, requires_fuse, start_script
 from test_local_users import run_as_other_user, write_as_other_user
@@ -54,6 +54,21 @@ def test_root_reaches_the_servers_of_a_cluster_that_it_has_initialized(cluster):
     initialize_cluster(cluster)
     start_as_user(cluster)
     cluster.run("write", 0, 0, "x")
+
+
+def test_replicas_of_root_share_no_file_and_no_tag_with_the_proxy_of_a_user(cluster):
+    run_minitx("init", "--dir", cluster.directory, "--data-root", cluster.directory, "--nodes", 1,
+               "--node-size", "16MiB", "--hosts", reserve_hosts(1)[0])
+    cluster.add_settings("always_relay_local_replicas = true")
+    start_as_user(cluster)
+    for replica in cluster.get_replicas(0):
+        kill_process(replica["pid"])
+    cluster.start()
+    assert Path(f"/proc/{cluster.find_proxy_pid()}").stat().st_uid == USER_ID
+    cluster.run("write", 0, 0, "x")
+    (log_file,) = cluster.directory.glob("proxy*.log")
+    wait_until(lambda: "publishes no ballot tag" in log_file.read_text(), "the proxy's refusal")
+    wait_until(lambda: not list(cluster.directory.glob("*/host.journal*")), "the links' removal")
 
 
 def test_command_lock_of_root_does_not_block_the_service_user(cluster):

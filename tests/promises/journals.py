@@ -10,7 +10,9 @@ RECOVERY_MESSAGE = "records are recovered from the host journal"
 
 
 def get_journal_link(server: Server) -> Path:
-    return server.data_directory / "host.journal"
+    """Returns a missing path if there is no link. A running follower renames its link."""
+    directory = server.data_directory
+    return max(directory.glob("host.journal.*"), default=directory / "host.journal")
 
 
 def count_journal_links(replicas: list[Server]) -> Counter[int]:

@@ -34,7 +34,9 @@ void FollowerDelegate::handle_data(ByteView data) {
     may_hold = grant_ && handle_primary_message(message) && may_hold;
   });
   if (!may_hold || !has_message) {
-    if (!held_data_.empty()) forward_held_data();
+    if (!held_data_.empty() || (grant_ && reported_position_ != writer_->get_synced_position())) {
+      forward_held_data();
+    }
     return port_.forward_to_server(data);
   }
   if (held_data_.empty()) {
@@ -47,7 +49,8 @@ void FollowerDelegate::forward_held_data() {
   hold_timer_.cancel();
   port_.forward_to_server(held_data_);
   held_data_.clear();
-  send_to_follower(JournalProgress{writer_->get_synced_position(), flush_id_});
+  reported_position_ = writer_->get_synced_position();
+  send_to_follower(JournalProgress{reported_position_, flush_id_});
 }
 
 bool FollowerDelegate::handle_primary_message(ByteView message) {
@@ -99,6 +102,9 @@ void FollowerDelegate::handle_progress(Position end_position) {
     grant.is_receipt_due = true;
   }
   if (!std::exchange(grant.is_receipt_due, false)) return;
+  // In this order, a follower that has changed its tag knows each receipt that counts.
+  port_.publish_receipt({grant.id, grant.receipt.synced_lsn});
+  grant.receipt.ballot_tag = port_.get_server_tag();
   port_.send_to_opener(encode(JournalReceipt::kType, grant.receipt));
 }
 
@@ -108,18 +114,22 @@ void FollowerDelegate::handle_server_message(ByteView message) {
 }
 
 void FollowerDelegate::handle_message(const JournalRequest& request) {
+  if (port_.get_server_tag() == 0) return journals_.report_missing_tag();
   if (writer_ == nullptr) {
     writer_ = journals_.select_writer(host_, request);
     if (writer_ == nullptr) return;
     node_id_ = request.node_id;
     writer_->add_member(*this);
   }
+  requested_grant_id_ = request.grant_id;
   awaits_offer_ = true;
   if (writer_->is_ready()) handle_file_start();
 }
 
 void FollowerDelegate::handle_file_start() {
-  if (std::exchange(awaits_offer_, false)) send_to_follower(writer_->create_offer());
+  if (!std::exchange(awaits_offer_, false)) return;
+  awaits_grant_ = true;
+  send_to_follower(writer_->create_offer());
 }
 
 void FollowerDelegate::handle_message(const JournalGrant& grant) {
@@ -128,6 +138,7 @@ void FollowerDelegate::handle_message(const JournalGrant& grant) {
   if (writer_ == nullptr || !writer_->is_ready() || grant.file_id != writer_->get_file_id()) {
     return send_to_follower(JournalEnd{});
   }
+  awaits_grant_ = false;
   grant_ = Grant{.id = grant.grant_id};
 }
 
@@ -162,8 +173,11 @@ JournalWriter::Position FollowerDelegate::get_required_position() const {
 }
 
 void FollowerDelegate::handle_file_end() {
+  if (std::exchange(awaits_grant_, false)) {
+    writer_->retain_entries(requested_grant_id_, node_id_, JournalWriter::kNoPosition);
+  }
   if (!grant_) return;
-  writer_->retain_entries(grant_->id, get_required_position());
+  writer_->retain_entries(grant_->id, node_id_, get_required_position());
   forward_held_data();
   send_to_follower(JournalEnd{});
   grant_.reset();

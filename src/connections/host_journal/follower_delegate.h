@@ -79,7 +79,10 @@ class FollowerDelegate final : public StreamDelegate, private JournalWriter::Mem
   MessageScanner scanner_;
   JournalWriter* writer_ = nullptr;
   NodeId node_id_ = 0;
+  uint64_t requested_grant_id_ = 0;
   bool awaits_offer_ = false;
+  bool awaits_grant_ = false;
+  Position reported_position_ = 0;  // In the last JournalProgress.
   std::optional<Grant> grant_;
   uint64_t flush_id_ = 0;
   Bytes held_data_;  // Empty without a grant.

@@ -1,11 +1,14 @@
 #include "host_journal/journal_set.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
 
 #include "config/address.h"
-#include "config/files.h"
 #include "host_journal/follower_delegate.h"
 #include "storage/checksum.h"
+#include "storage/journal_link.h"
 
 namespace minitx {
 namespace {
@@ -27,10 +30,17 @@ void JournalSet::handle_server_message(ByteView message) {
   for (auto& [path_prefix, writer] : writers_) writer.release_entries(retirement->grant_id);
 }
 
+void JournalSet::report_missing_tag() {
+  if (std::exchange(has_reported_missing_tag_, true)) return;
+  spdlog::info(
+      "a follower syncs each batch itself: it publishes no ballot tag, as when its user is not "
+      "that of the proxy");
+}
+
 JournalWriter* JournalSet::select_writer(const std::string& host, const JournalRequest& request) {
   for (uint64_t index = 0;; ++index) {
     const std::string path_prefix =
-        fmt::format("{}/host.journal-{:016x}-", get_parent_directory(request.data_directory),
+        fmt::format("{}{:016x}-", get_journal_path_prefix(request.data_directory),
                     compute_checksum(owner_name_ + "@" + host, index));
     if (writers_.size() >= kMaxWriterCount && !writers_.contains(path_prefix)) return nullptr;
     const auto [entry, is_new] =

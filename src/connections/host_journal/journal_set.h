@@ -34,6 +34,8 @@ class JournalSet final : public StreamDelegateFactory {
   void handle_server_message(ByteView message) override;
   // The caller must become a member of the result. Returns nullptr if there are too many journals.
   JournalWriter* select_writer(const std::string& host, const JournalRequest& request);
+  // Logs once that a follower without a ballot tag gets no journal.
+  void report_missing_tag();
 
   Scheduler& get_scheduler() { return scheduler_; }
   const JournalOptions& get_options() const { return options_; }
@@ -44,6 +46,7 @@ class JournalSet final : public StreamDelegateFactory {
   const std::unique_ptr<SharedFileFactory> files_;
   const JournalOptions options_;
   std::map<std::string, JournalWriter> writers_;  // By path prefix.
+  bool has_reported_missing_tag_ = false;
 };
 
 }  // namespace minitx

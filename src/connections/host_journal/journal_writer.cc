@@ -44,12 +44,15 @@ void JournalWriter::remove_member(Member& member) {
 }
 
 bool JournalWriter::has_member(NodeId node_id) const {
-  return std::ranges::count(members_, node_id, &Member::get_node_id) > 0;
+  return std::ranges::count(members_, node_id, &Member::get_node_id) > 0 ||
+         std::ranges::any_of(ended_grants_,
+                             [&](const auto& entry) { return entry.second.node_id == node_id; });
 }
 
-void JournalWriter::retain_entries(uint64_t grant_id, Position position) {
+void JournalWriter::retain_entries(uint64_t grant_id, NodeId node_id, Position position) {
   if (!is_ready()) return;
-  EndedGrant& grant = ended_grants_.try_emplace(grant_id, position, scheduler_).first->second;
+  EndedGrant& grant =
+      ended_grants_.try_emplace(grant_id, node_id, position, scheduler_).first->second;
   grant.retirement_timer.start_after(kRetirementTimeout, [this] {
     has_abandoned_grant_ = true;
     schedule_progress();

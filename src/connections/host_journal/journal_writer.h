@@ -45,10 +45,11 @@ class JournalWriter {
 
   void add_member(Member& member);
   void remove_member(Member& member);
+  // Includes the ended grants that are not retired.
   bool has_member(NodeId node_id) const;
   // Between these calls, the entries of an ended grant from `position` on are not overwritten. If
   // the second call is late, the file ends.
-  void retain_entries(uint64_t grant_id, Position position);
+  void retain_entries(uint64_t grant_id, NodeId node_id, Position position);
   void release_entries(uint64_t grant_id) { ended_grants_.erase(grant_id); }
 
   bool is_ready() const { return state_ == State::kReady; }
@@ -67,9 +68,10 @@ class JournalWriter {
   enum class State : uint8_t { kWithoutFile, kPreparing, kReady };
 
   struct EndedGrant {
-    EndedGrant(Position position, Scheduler& scheduler)
-        : required_position(position), retirement_timer(scheduler) {}
+    EndedGrant(NodeId node_id, Position position, Scheduler& scheduler)
+        : node_id(node_id), required_position(position), retirement_timer(scheduler) {}
 
+    NodeId node_id;
     Position required_position;
     Timer retirement_timer;
   };

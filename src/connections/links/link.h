@@ -105,6 +105,8 @@ class Link : private ConnectionHandler {
   void send_tag_request(const std::vector<BallotTag>& tags);
   // Counts the data frames that this side has sent. Returns std::nullopt for an unknown stream.
   std::optional<uint32_t> get_data_frame_count(StreamId stream_id) const;
+  void publish_receipt(const PublishedReceipt& receipt) { connection_->publish_receipt(receipt); }
+  BallotTag get_peer_ballot_tag() const { return connection_->get_peer_ballot_tag(); }
 
  protected:
   // An error fails the link.

@@ -14,7 +14,7 @@ namespace minitx {
 using StreamId = uint32_t;
 
 inline constexpr uint64_t kLinkMagic = 0x4b4e494c58544e4d;  // "MNTXLINK"
-inline constexpr uint16_t kLinkVersion = 4;
+inline constexpr uint16_t kLinkVersion = 5;
 // A sender has at most this many bytes of a stream without a credit for them. That bounds what a
 // stopped receiver leaves in the queues between the two ends.
 inline constexpr uint32_t kStreamWindowBytes = uint32_t{1} << 20;

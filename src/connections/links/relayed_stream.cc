@@ -59,6 +59,13 @@ struct RelayedStreams::Stream final : StreamDelegate::Port {
   }
   void send_to_server(ByteView message) override { get_server_end().send_delegate_frame(message); }
   void send_to_opener(ByteView message) override { get_opener_end().send_delegate_frame(message); }
+  BallotTag get_server_tag() override {
+    const Link* link = get_server_end().get_link();
+    return link == nullptr ? 0 : link->get_peer_ballot_tag();
+  }
+  void publish_receipt(const PublishedReceipt& receipt) override {
+    if (Link* link = get_server_end().get_link()) link->publish_receipt(receipt);
+  }
 
   std::array<End, 2> ends{End(*this), End(*this)};
   RelayedStreams& owner;

@@ -46,6 +46,9 @@ class RoutedNetwork::ProxyLink final : public Link {
   using Link::end_streams;
   using Link::send_frame;
   void publish_ballot_tag() { transport_.publish_ballot_tag(network_.ballot_tag_); }
+  PublishedReceipt get_receipt() const { return transport_.get_peer_receipt(); }
+  // Afterwards the proxy sends no receipt that counts.
+  void withdraw_ballot_tag() { transport_.publish_ballot_tag(0); }
 
   bool is_relay_busy() const { return is_relay_busy_; }
 
@@ -298,6 +301,17 @@ void RoutedNetwork::publish_ballot_tag(BallotTag tag) {
   for (const auto& link : links_) link->publish_ballot_tag();
 }
 
+uint64_t RoutedNetwork::find_acknowledged_lsn(uint64_t grant_id) const {
+  for (const auto& link : links_) {
+    const PublishedReceipt receipt = link->get_receipt();
+    if (receipt.grant_id == grant_id) return receipt.synced_lsn;
+  }
+  for (const auto& [index, receipt] : former_receipts_) {
+    if (receipt.grant_id == grant_id) return receipt.synced_lsn;
+  }
+  return 0;
+}
+
 void RoutedNetwork::attach_to_proxy() {
   for (auto& connection : connect_to_proxy_()) {
     auto& link = links_.emplace_back(std::make_unique<ProxyLink>(*this, std::move(connection)));
@@ -313,6 +327,11 @@ void RoutedNetwork::attach_to_proxy() {
 
 void RoutedNetwork::detach_from_proxy(const Status& reason) {
   is_proxy_trusted_ = false;
+  for (size_t index = 0; index < links_.size() && ballot_tag_ != 0; ++index) {
+    links_[index]->withdraw_ballot_tag();
+    const PublishedReceipt receipt = links_[index]->get_receipt();
+    if (receipt.grant_id != 0) former_receipts_[index] = receipt;
+  }
   for (const auto& link : std::exchange(links_, {})) link->end_streams(reason);
   search_timer_.cancel();
   schedule_search();

@@ -54,6 +54,7 @@ class RoutedNetwork final : public Network {
                                                 ServerMonitor::Callback on_change) override;
   void prepare_route(const std::string& address) override;
   void publish_ballot_tag(BallotTag tag) override;
+  uint64_t find_acknowledged_lsn(uint64_t grant_id) const override;
   bool should_relay_locally(const std::string& address) const override;
   std::unique_ptr<Connection> connect_through_proxy(const std::string& address,
                                                     ConnectionHandler& handler) override;
@@ -87,6 +88,7 @@ class RoutedNetwork final : public Network {
   // meanwhile, because a stopped proxy still accepts links.
   bool is_proxy_trusted_ = true;
   BallotTag ballot_tag_ = 0;
+  absl::btree_map<size_t, PublishedReceipt> former_receipts_;  // By the index of a closed link.
   absl::btree_map<std::string, std::shared_ptr<AcceptCallback>, std::less<>> listeners_;
   absl::btree_map<std::string, std::string> prepared_addresses_;     // One for each host.
   absl::btree_map<uint64_t, RoutedConnection*> direct_connections_;  // By time of creation.

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "env/network.h"
 #include "minitx/types.h"
 
 namespace minitx {
@@ -18,6 +19,10 @@ class StreamDelegate {
     // These two arrive at ConnectionHandler::handle_delegate_message, after the earlier data.
     virtual void send_to_server(ByteView message) = 0;
     virtual void send_to_opener(ByteView message) = 0;
+    // Returns the tag that the server publishes now, or 0.
+    virtual BallotTag get_server_tag() = 0;
+    // See Connection::publish_receipt.
+    virtual void publish_receipt(const PublishedReceipt& receipt) = 0;
   };
 
   // Runs before the close is sent to the other end, and may use the port.

@@ -49,6 +49,22 @@ Status classify_read_error(int error, const Status& status) {
   return {StatusCode::kFailedPrecondition, status.message()};
 }
 
+// For a path that another process has named, which must not gain the privileges of this one.
+StatusOr<FileDescriptor> open_own_file(int directory, const std::string& path, int flags) {
+  FileDescriptor descriptor(open_path(path, flags, 0, directory));
+  struct stat attributes {};
+  if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0) {
+    return make_system_error("open", path);
+  }
+  if (attributes.st_uid != geteuid()) {
+    return make_error(StatusCode::kPermissionDenied,
+                      "another user owns the {}: path={} owner_uid={} process_uid={}",
+                      S_ISDIR(attributes.st_mode) ? "directory" : "file", path, attributes.st_uid,
+                      geteuid());
+  }
+  return descriptor;
+}
+
 class LinuxFile : public File {
  public:
   LinuxFile(EventLoop& loop, WorkerPool& pool, DescriptorReserve& reserve, WriteRing* ring,
@@ -254,14 +270,8 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
   }
 
   void link_file(const std::string& path, const std::string& name, DiskCallback callback) override {
-    operations_.start_operation(
-        [this, path, name] {
-          unlinkat(descriptor_, name.c_str(), 0);
-          return linkat(AT_FDCWD, path.c_str(), descriptor_, name.c_str(), 0) == 0
-                     ? Status()
-                     : make_system_error("link", path + " to " + get_path(name));
-        },
-        std::move(callback));
+    operations_.start_operation([=, this] { return link_own_file(path, name); },
+                                std::move(callback));
   }
 
   StatusOr<std::vector<std::string>> list_files() override {
@@ -304,6 +314,12 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
     return make_system_error("rename", get_path(old_name) + " to " + new_name);
   }
 
+  void rename_in_background(const std::string& old_name, const std::string& new_name,
+                            DiskCallback callback) override {
+    operations_.start_operation([=, this] { return rename_file(old_name, new_name); },
+                                std::move(callback));
+  }
+
   Status remove_file(const std::string& name) override {
     // While the file is open, unlinkat does not free its blocks.
     FileDescriptor descriptor = reserve_.open_at(descriptor_, name.c_str(), O_PATH);
@@ -328,6 +344,21 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
   }
 
   std::string get_path(const std::string& name) const { return directory_ + "/" + name; }
+
+  Status link_own_file(const std::filesystem::path& path, const std::string& name) {
+    MINITX_ASSIGN_OR_RETURN(const FileDescriptor parent,
+                            open_own_file(AT_FDCWD, path.parent_path(), O_PATH | O_DIRECTORY));
+    MINITX_ASSIGN_OR_RETURN(const FileDescriptor file,
+                            open_own_file(parent.get(), path.filename(), O_RDONLY | O_NONBLOCK));
+    unlinkat(descriptor_, name.c_str(), 0);
+    // AT_EMPTY_PATH needs a capability. Unlike fdatasync, fsync covers the link count.
+    const std::string source = fmt::format("/proc/self/fd/{}", file.get());
+    if (linkat(AT_FDCWD, source.c_str(), descriptor_, name.c_str(), AT_SYMLINK_FOLLOW) != 0 ||
+        fsync(file.get()) != 0) {
+      return make_system_error("link", path.string() + " to " + get_path(name));
+    }
+    return {};
+  }
 
   // After a failure, create_file fails with kNotFound, and its next call tries again.
   void recreate_removed_directory() {
@@ -401,18 +432,11 @@ StatusOr<FileDescriptor> replace_shared_file(const std::filesystem::path& path_p
                                              const std::string& suffix) {
   const std::string directory = path_prefix.parent_path();
   const std::string name_prefix = path_prefix.filename();
-  const int descriptor = open_path(directory, O_RDONLY | O_DIRECTORY);
+  MINITX_ASSIGN_OR_RETURN(const FileDescriptor parent,
+                          open_own_file(AT_FDCWD, directory, O_PATH | O_DIRECTORY));
+  const int descriptor = open_path(".", O_RDONLY | O_DIRECTORY, 0, parent.get());
   const DirectoryStream stream(descriptor < 0 ? nullptr : fdopendir(descriptor));
-  struct stat attributes {};
-  if (stream == nullptr || fstat(descriptor, &attributes) != 0) {
-    return make_system_error("open directory", directory);
-  }
-  // Another process has named the directory, and must not gain the privileges of this one.
-  if (attributes.st_uid != geteuid()) {
-    return make_error(StatusCode::kPermissionDenied,
-                      "another user owns the directory: path={} owner_uid={} process_uid={}",
-                      directory, attributes.st_uid, geteuid());
-  }
+  if (stream == nullptr) return make_system_error("open directory", directory);
   while (const dirent* entry = readdir(stream.get())) {  // NOLINT(concurrency-mt-unsafe)
     if (std::string_view(entry->d_name).starts_with(name_prefix)) {
       unlinkat(descriptor, entry->d_name, 0);

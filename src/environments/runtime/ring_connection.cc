@@ -1,6 +1,7 @@
 #include "runtime/ring_connection.h"
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -71,8 +72,31 @@ void RingConnection::attach_rings(StatusOr<RingMapping> rings) {
 void RingConnection::publish_ballot_tag(BallotTag tag) {
   ballot_tag_ = tag;
   if (rings_ == nullptr) return;
-  if (!tag_publisher_) tag_publisher_.emplace(rings_->ballot_tag);
+  if (!tag_publisher_) {
+    // The peer can overwrite the pointers of the tag's mutex, and so this process's memory.
+    ucred peer{};
+    socklen_t size = sizeof(peer);
+    if (getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 ||
+        (peer.uid != 0 && peer.uid != geteuid())) {
+      return;
+    }
+    tag_publisher_.emplace(rings_->ballot_tag);
+  }
   tag_publisher_->store_tag(tag);
+}
+
+void RingConnection::publish_receipt(const PublishedReceipt& receipt) {
+  if (rings_ == nullptr) return;
+  if (rings_->receipt_grant_id != receipt.grant_id) {
+    rings_->receipt_lsn = 0;
+    rings_->receipt_grant_id = receipt.grant_id;
+  }
+  rings_->receipt_lsn = receipt.synced_lsn;
+}
+
+PublishedReceipt RingConnection::get_peer_receipt() const {
+  if (rings_ == nullptr) return final_receipt_;
+  return {rings_->receipt_grant_id, rings_->receipt_lsn};
 }
 
 void RingConnection::close_transport() {
@@ -83,6 +107,7 @@ void RingConnection::close_transport() {
   reader_.reset();
   writer_.reset();
   tag_publisher_.reset();
+  final_receipt_ = get_peer_receipt();
   rings_.reset();
 }
 

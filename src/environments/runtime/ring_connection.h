@@ -50,6 +50,8 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
   BallotTag get_peer_ballot_tag() const override {
     return rings_ ? rings_->ballot_tag.load_tag() : 0;
   }
+  void publish_receipt(const PublishedReceipt& receipt) override;
+  PublishedReceipt get_peer_receipt() const override;
 
   // For the accepting side. While `pacer` has slots, the peer's event loop runs once per slot, and
   // handles all its input, disk completions and timers together. `pacer` must outlive the
@@ -87,6 +89,7 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
   uint32_t event_count_ = 0;
   FileDescriptor socket_;
   RingMapping rings_;
+  PublishedReceipt final_receipt_;  // Set by the close.
   BallotTag ballot_tag_ = 0;
   std::optional<TagPublisher> tag_publisher_;
   Timer read_timer_;

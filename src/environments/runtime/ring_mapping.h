@@ -11,6 +11,9 @@ namespace minitx {
 
 struct RingPair {
   PublishedTag ballot_tag;  // Only the creator reads it.
+  // A PublishedReceipt, which only the creator writes. It resets the LSN before it changes the id.
+  alignas(64) std::atomic<uint64_t> receipt_grant_id;
+  std::atomic<uint64_t> receipt_lsn;
   SharedRing from_creator;
   SharedRing to_creator;
 };

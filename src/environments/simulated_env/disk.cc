@@ -215,11 +215,7 @@ class SimulatedDisk::MountedDisk final : public Disk {
     });
   }
 
-  StatusOr<std::vector<std::string>> list_files() override {
-    std::vector<std::string> names;
-    for (const auto& [name, file] : disk_.files_) names.push_back(name);
-    return names;
-  }
+  StatusOr<std::vector<std::string>> list_files() override { return disk_.list_files(); }
 
   bool has_file(const std::string& name) override { return disk_.files_.contains(name); }
   bool poll_directory_change() override { return true; }
@@ -228,6 +224,12 @@ class SimulatedDisk::MountedDisk final : public Disk {
     if (!disk_.files_.contains(old_name)) return make_missing_error(old_name);
     disk_.change_directory(disk_.files_.at(old_name), new_name);
     return {};
+  }
+
+  void rename_in_background(const std::string& old_name, const std::string& new_name,
+                            DiskCallback callback) override {
+    poster_.post_completion(disk_.options_.transfer_latency, std::move(callback),
+                            [=, this] { return rename_file(old_name, new_name); });
   }
 
   Status remove_file(const std::string& name) override { return rename_file(name, ""); }
@@ -307,6 +309,12 @@ bool SimulatedDisk::flip_random_bit() {
   const std::optional<uint64_t> offset = file.draw_nonzero_offset(random);
   if (offset) file.flip_bit(*offset, random.draw_index(8));
   return offset.has_value();
+}
+
+std::vector<std::string> SimulatedDisk::list_files() const {
+  std::vector<std::string> names;
+  for (const auto& [name, file] : files_) names.push_back(name);
+  return names;
 }
 
 FileContent* SimulatedDisk::find_file(const std::string& name) {

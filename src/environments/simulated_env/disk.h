@@ -67,6 +67,7 @@ class SimulatedDisk {
   // Flips one bit of a random nonzero byte of a random file. Returns false if that file has none.
   bool flip_random_bit();
   // Returns nullptr if there is no such file.
+  std::vector<std::string> list_files() const;
   FileContent* find_file(const std::string& name);
   Snapshot take_snapshot() const;
 

@@ -30,6 +30,7 @@ struct SimulatedNetwork::Socket {
   bool is_established = false;
   std::weak_ptr<Socket> peer;
   BallotTag ballot_tag = 0;
+  PublishedReceipt peer_receipt;
   // The peer's machine lost power, so it answers the next message with a reset.
   bool has_lost_peer = false;
   std::vector<Bytes> unsent_messages;
@@ -89,6 +90,10 @@ class SimulatedNetwork::SocketConnection final : public Connection {
     const SocketPointer peer = socket_->peer.lock();
     return peer && peer->process != nullptr ? peer->ballot_tag : 0;
   }
+  void publish_receipt(const PublishedReceipt& receipt) override {
+    if (const SocketPointer peer = socket_->peer.lock()) peer->peer_receipt = receipt;
+  }
+  PublishedReceipt get_peer_receipt() const override { return socket_->peer_receipt; }
 
  private:
   SimulatedNetwork& network_;

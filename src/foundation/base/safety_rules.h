@@ -63,6 +63,7 @@ enum class SafetyRule : uint8_t {
   kJournalDamage,      // A missing, old or damaged host journal makes the copy damaged.
   kJournalSeal,        // A follower seals the host journal before it reads it.
   kJournalWitness,     // A witness first obtains the records that its proxy has acknowledged.
+  kJournalReceiptTag,  // A receipt counts only with the ballot tag that the primary knows.
   kSharedPoints,       // S17
   kPersistenceProofs,  // S17
   kLogDigests,         // Equal LSNs name equal logs only if their digests are equal too.

@@ -65,6 +65,7 @@ class Disk {
   // system's journal is busy. The callback runs unless the Disk is destroyed first.
   virtual void create_file(const std::string& name, DiskCallback callback) = 0;
   // Like create_file, but `name` becomes a hard link to the file at `path`, in place of any other.
+  // The process's user must own that file and its directory. The new link count is durable.
   virtual void link_file(const std::string& path, const std::string& name,
                          DiskCallback callback) = 0;
   // Returns the file names in ascending order.
@@ -75,6 +76,9 @@ class Disk {
   virtual bool poll_directory_change() = 0;
   // Atomically replaces `new_name`. Open files stay usable.
   virtual Status rename_file(const std::string& old_name, const std::string& new_name) = 0;
+  // Like rename_file, but as little blocking as create_file.
+  virtual void rename_in_background(const std::string& old_name, const std::string& new_name,
+                                    DiskCallback callback) = 0;
   virtual Status remove_file(const std::string& name) = 0;
   // Makes every earlier creation, rename and removal durable. The callback runs unless the Disk is
   // destroyed first.

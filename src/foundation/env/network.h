@@ -24,6 +24,12 @@ inline constexpr size_t kSendBacklogBytes = size_t{4} << 20;
 // kCluster, and any other kNone.
 enum class Credential : uint8_t { kNone, kClient, kCluster };
 
+// The highest LSN that a proxy has acknowledged for a follower under one grant of a host journal.
+struct PublishedReceipt {
+  uint64_t grant_id = 0;
+  uint64_t synced_lsn = 0;
+};
+
 class ConnectionHandler {
  public:
   virtual ~ConnectionHandler() = default;
@@ -79,6 +85,11 @@ class Connection {
   // message, until the connection closes or the process dies. It then sees 0.
   virtual void publish_ballot_tag(BallotTag /*tag*/) {}
   virtual BallotTag get_peer_ballot_tag() const { return 0; }
+  // From a proxy to a replica, also without a message. The peer keeps the last value after a close
+  // or the proxy's death. That includes each value that preceded a call of get_peer_ballot_tag
+  // which did not return 0.
+  virtual void publish_receipt(const PublishedReceipt& /*receipt*/) {}
+  virtual PublishedReceipt get_peer_receipt() const { return {}; }
 };
 
 // The destructor stops accepting connections.
@@ -115,6 +126,9 @@ class Network {
   virtual bool has_pending_lookup() const { return false; }
   // Once this returns, no proxy confirms an earlier tag of this process.
   virtual void publish_ballot_tag(BallotTag /*tag*/) {}
+  // Returns the LSN that a present or former proxy has published for this process's latest grant,
+  // or 0.
+  virtual uint64_t find_acknowledged_lsn(uint64_t /*grant_id*/) const { return 0; }
 
   // Connections between the servers of one host are direct. Returns true if `address` is such a
   // server, and the host is so busy that replication is cheaper through the proxy.

@@ -11,12 +11,14 @@ namespace {
 struct ReleaseOptions {
   std::string directory;
   DirectoryRelease release;
+  bool is_source_gone = false;
 };
 
 Status run_release(ReleaseOptions options) {
   std::string& address = options.release.destination.address;
   MINITX_ASSIGN_OR_RETURN(const HostAndPort parts, split_address(address));
   address = join_address(parts.host, parts.port);
+  if (!options.is_source_gone) MINITX_RETURN_IF_ERROR(check_source_directory(options.directory));
   MINITX_RETURN_IF_ERROR(release_stopped_directory(options.directory, options.release));
   fmt::print("released {} to {}\n", escape_text(options.directory), address);
   return {};
@@ -36,6 +38,8 @@ void register_release_command(CLI::App& app) {
       .add_option("--from", options->release.corrected_address,
                   "The address of a mistaken release, at which no copy has started")
       ->type_name("HOST:PORT");
+  command.add_flag("--source-gone", options->is_source_gone,
+                   "State that no other copy can start, as when the disk itself has moved");
   command.footer("Then copy the directory, and run `minitx replace --data-directory` there.");
   set_action(command, [options] { return run_release(*options); });
 }

@@ -14,6 +14,7 @@
 #include "proxy/proxy_network.h"
 #include "replica/replica.h"
 #include "runtime/credentials.h"
+#include "runtime/directory_sync.h"
 #include "runtime/linux_disk.h"
 #include "runtime/signal_watcher.h"
 #include "server/directory_ownership.h"
@@ -61,6 +62,7 @@ class Server {
     MINITX_ASSIGN_OR_RETURN(
         disk_, open_disk(*loop_, process_.data_directory, OpenMode::kCreateIfMissing,
                          DirectoryOwner::kParent, [this] { return may_recreate_directory(); }));
+    MINITX_RETURN_IF_ERROR(sync_directory_tree(process_.data_directory));
     MINITX_ASSIGN_OR_RETURN(network_,
                             create_process_network(*loop_, config_, Credential::kCluster));
     if (!config_.credentials_directory.empty()) {

@@ -1,7 +1,12 @@
 #include "server/stopped_directory.h"
 
+#include <algorithm>
+#include <filesystem>
+
 #include "base/errors.h"
+#include "config/address.h"
 #include "runtime/linux_disk.h"
+#include "server/local_addresses.h"
 #include "storage/storage.h"
 
 namespace minitx {
@@ -18,6 +23,33 @@ StatusOr<MembershipRecord> read_directory_record(const std::string& directory, C
                       directory, metadata.cluster_id, metadata.node_id, cluster_id, node_id);
   }
   return read_membership_record(*disk, cluster_id);
+}
+
+Status check_source_directory(const std::string& directory) {
+  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, directory, OpenMode::kReadOnly));
+  MINITX_ASSIGN_OR_RETURN(const ReplicaMetadata metadata, read_metadata(*disk));
+  MINITX_ASSIGN_OR_RETURN(const MembershipRecord record,
+                          read_membership_record(*disk, metadata.cluster_id));
+  if (record.is_released || metadata.node_id >= record.membership.nodes.size()) return {};
+  const std::vector<ReplicaConfig>& replicas = record.membership.nodes[metadata.node_id].replicas;
+  // Releases up to 0.4.0 store no address of the directory.
+  const auto source = record.address.empty() && replicas.size() == 1
+                          ? replicas.begin()
+                          : std::ranges::find(replicas, record.address, &ReplicaConfig::address);
+  if (source == replicas.end()) return {};
+  MINITX_ASSIGN_OR_RETURN(const HostAndPort address, split_address(source->address));
+  std::error_code error;
+  const bool has_other_source =
+      std::filesystem::exists(fmt::format("{}/{}.0", source->data_directory, kMetadataName),
+                              error) &&
+      !std::filesystem::equivalent(source->data_directory, directory, error);
+  if (is_local_host(address.host) && !has_other_source) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the directory may be a copy, whose source could still serve: directory={} "
+                    "source_directory={} source_address={}. Release the source on its host. If "
+                    "the source itself is now here, or no longer exists, add --source-gone",
+                    directory, source->data_directory, source->address);
 }
 
 Status release_stopped_directory(const std::string& directory, const DirectoryRelease& release) {

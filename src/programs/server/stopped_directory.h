@@ -10,6 +10,9 @@ namespace minitx {
 // Fails unless `directory` holds a replica of that node.
 StatusOr<MembershipRecord> read_directory_record(const std::string& directory, ClusterId cluster_id,
                                                  NodeId node_id);
+// Fails if the replica of `directory` last ran on another host, or on another directory that still
+// exists. A released directory passes.
+Status check_source_directory(const std::string& directory);
 // See release_directory.
 Status release_stopped_directory(const std::string& directory, const DirectoryRelease& release);
 

@@ -208,15 +208,18 @@ bool Follower::handle_message(const Append& append) {
     append_fragment(session_.fragments, append.data);
     is_valid = session_.fragments.size() <= kMaxReassembledBytes;
     schedule_acknowledgment(Duration::zero());
+  } else if (session_.fragments.empty()) {
+    is_valid = append.kind == AppendKind::kBatch
+                   ? handle_batch(append.data, append)
+                   : append.kind == AppendKind::kCheckpointPiece && handle_piece(append.data);
   } else {
-    Bytes reassembled = std::exchange(session_.fragments, {});
-    if (!reassembled.empty()) append_fragment(reassembled, append.data);
-    const ByteView data = reassembled.empty() ? append.data : reassembled;
-    is_valid = append.kind == AppendKind::kBatch ? handle_batch(data, append) : handle_piece(data);
-    if (!reassembled.empty()) {
-      reassembled.clear();
-      spare_fragments_.keep_object(std::move(reassembled));
-    }
+    if (append.kind != AppendKind::kLastFragment) return false;
+    Bytes data = std::exchange(session_.fragments, {});
+    append_fragment(data, append.data);
+    is_valid =
+        session_.phase == Phase::kImporting ? handle_piece(data) : handle_batch(data, append);
+    data.clear();
+    spare_fragments_.keep_object(std::move(data));
   }
   if (is_valid && session_.phase == Phase::kStreaming) {
     Log& log = copy_.get_log();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/safety_rules.h"
 #include "protocol/backoff.h"
 
 namespace minitx {
@@ -254,6 +255,14 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
 // A receipt is no answer of the follower: it neither opens the window nor keeps the connection.
 void FollowerLink::handle_receipt(const JournalReceipt& receipt) {
   if (receipt.synced_lsn > session_.sent_lsn) return reconnect();
+  // The follower has died, or has lost this primary since its last answer. A seal also changes the
+  // tag, so a test that disables the seal must disable this check too.
+  if (receipt.ballot_tag !=
+          make_ballot_tag(session_.incarnation, static_cast<Ballot>(context_.hello.sender_id)) &&
+      is_rule_enabled(SafetyRule::kJournalReceiptTag) &&
+      is_rule_enabled(SafetyRule::kJournalSeal)) {
+    return;
+  }
   session_.receipt = receipt;
   if (!progress_.is_voter) return;
   apply_receipt();
@@ -390,6 +399,7 @@ void FollowerLink::send_append(AppendKind kind, ByteView data, LogDigest previou
     data.remove_prefix(append.data.size());
     append.kind = data.empty() ? kind : AppendKind::kFragment;
     channel_.send(append);
+    kind = AppendKind::kLastFragment;
     ++context_.sent_append_count;
   } while (!data.empty());
 }

@@ -43,9 +43,10 @@ bool JournalClient::report_progress() {
   if (state_ == State::kIdle && get_link().may_attach() &&
       scheduler_.get_time() >= next_request_time_) {
     state_ = State::kRequested;
+    grant_id_ = scheduler_.generate_random();
     const Storage& storage = copy_.get_storage();
-    send_to_proxy(channel_,
-                  JournalRequest{storage.get_metadata().node_id, storage.get_directory()});
+    send_to_proxy(channel_, JournalRequest{storage.get_metadata().node_id, storage.get_directory(),
+                                           grant_id_});
   }
   const Lsn synced_lsn = copy_.get_log().get_synced_lsn();
   if (!is_granted() || std::exchange(released_lsn_, synced_lsn) == synced_lsn) return true;
@@ -59,16 +60,16 @@ void JournalClient::handle_message(const JournalOffer& offer) {
   if (state_ != State::kRequested || offer.file_id == 0) return;
   state_ = State::kLinking;
   get_link().attach(offer.path,
-                    {offer.file_id, offer.ring_bytes, offer.synced_position,
-                     scheduler_.generate_random(), copy_.get_log().get_log_id()},
+                    {offer.file_id, offer.ring_bytes, offer.synced_position, grant_id_,
+                     copy_.get_log().get_log_id()},
                     [this](const Status& status) { send_grant(status); });
 }
 
 void JournalClient::send_grant(const Status& link_status) {
   // No other link starts while this one is in progress, so any other state means a new session.
   if (state_ != State::kLinking) {
-    if (link_status.ok()) get_link().release(0);
-    return;
+    return link_status.ok() ? get_link().release(0, [this] { send_retirement(); })
+                            : send_retirement();
   }
   if (!link_status.ok()) {
     spdlog::log(link_failure_count_ == 0 ? spdlog::level::info : spdlog::level::debug,
@@ -77,7 +78,8 @@ void JournalClient::send_grant(const Status& link_status) {
     next_request_time_ =
         scheduler_.get_time() +
         draw_backoff(scheduler_, kMinLinkRetryDelay, link_failure_count_++, kMaxLinkRetryDelay);
-    return send_to_proxy(channel_, JournalRevocation{});
+    send_to_proxy(channel_, JournalRevocation{});
+    return send_retirement();
   }
   state_ = State::kGranted;
   link_failure_count_ = 0;
@@ -117,8 +119,11 @@ void JournalClient::end_session() {
     handle_message(JournalEnd{});
   }
   if (!is_granted()) {
+    const bool may_have_offer = state_ == State::kRequested;
     if (!is_revoking()) state_ = State::kIdle;
-    return channel_.close();
+    channel_.close();
+    if (may_have_offer) send_retirement();
+    return;
   }
   state_ = State::kRevoking;
   if (!channel_.is_open()) return recover_batches();
@@ -147,19 +152,32 @@ void JournalClient::recover_batches() {
 Status JournalClient::append_recovered_batches() {
   MINITX_ASSIGN_OR_RETURN(const Bytes batches,
                           get_link().take_batches(copy_.get_log().get_last_lsn()));
-  return visit_batches(
-      batches, [this](ByteView batch) { return copy_.append_batch(batch, /*previous_digest=*/0); });
+  MINITX_RETURN_IF_ERROR(visit_batches(batches, [this](ByteView batch) {
+    return copy_.append_batch(batch, /*previous_digest=*/0);
+  }));
+  // Damage to the last frames looks like a torn write, but a voter must forget nothing.
+  const Lsn acknowledged_lsn = network_.find_acknowledged_lsn(grant_id_);
+  if (copy_.get_log().get_last_lsn() >= acknowledged_lsn ||
+      !is_rule_enabled(SafetyRule::kJournalDamage)) {
+    return {};
+  }
+  return make_error(StatusCode::kCorruption,
+                    "the host journal lacks acknowledged records: directory={} last_lsn={:#x} "
+                    "acknowledged_lsn={:#x}",
+                    copy_.get_storage().get_directory(), copy_.get_log().get_last_lsn(),
+                    acknowledged_lsn);
 }
 
 // The link of a copy that is not loaded stays until its log is opened again or replaced.
 void JournalClient::release_link() {
   if (!copy_.is_loaded()) return;
   copy_.flush_log();
-  get_link().release(copy_.get_log().get_last_lsn(),
-                     [this, grant_id = get_link().get_reference().grant_id] {
-                       network_.send_to_delegate_factories(
-                           encode(JournalRetirement::kType, JournalRetirement{grant_id}));
-                     });
+  get_link().release(copy_.get_log().get_last_lsn(), [this] { send_retirement(); });
+}
+
+void JournalClient::send_retirement() {
+  network_.send_to_delegate_factories(
+      encode(JournalRetirement::kType, JournalRetirement{grant_id_}));
 }
 
 void JournalClient::finish_grant() {

@@ -43,6 +43,7 @@ class JournalClient {
   void recover_batches();
   Status append_recovered_batches();
   void release_link();
+  void send_retirement();
   void finish_grant();
   void run_waiting_tasks(uint64_t flush_id);
 
@@ -52,6 +53,7 @@ class JournalClient {
   MessageChannel& channel_;
   Task on_revoked_;
   State state_ = State::kIdle;
+  uint64_t grant_id_ = 0;  // Of the last request. None follows until its link is removed.
   Lsn released_lsn_ = 0;
   uint32_t link_failure_count_ = 0;  // Since the last grant.
   TimePoint next_request_time_ = TimePoint::min();

@@ -11,12 +11,13 @@
 //                       <-  JournalRelease       after each sync of its own log
 //                       <-  JournalRevocation    before it reports to an election
 //                       JournalEnd      ->
-//                       <-  JournalRetirement    once its own log has synced everything
+//                       <-  JournalRetirement    once its data directory needs no entry
 #pragma once
 
 #include <string>
 
 #include "control/log_position.h"
+#include "env/quorum_check.h"
 #include "protocol/handshake.h"
 
 namespace minitx {
@@ -25,7 +26,9 @@ struct JournalRequest {
   static constexpr MessageType kType = 90;
   NodeId node_id = 0;
   std::string data_directory;
-  MINITX_FIELDS(node_id, data_directory)
+  // From the offer until its JournalRetirement, the data directory may refer to the file.
+  uint64_t grant_id = 0;
+  MINITX_FIELDS(node_id, data_directory, grant_id)
 };
 
 // Answers a JournalRequest once a file is ready. See JournalReference for the fields.
@@ -93,7 +96,10 @@ struct JournalReceipt {
   Lsn synced_lsn = 0;
   // The follower was not fenced when this round arrived.
   uint64_t read_round = 0;
-  MINITX_FIELDS(synced_lsn, read_round)
+  // What the follower published after that sync and that arrival. The receipt counts only if this
+  // is the tag that the primary knows, as for a read that a client's proxy confirms.
+  BallotTag ballot_tag = 0;
+  MINITX_FIELDS(synced_lsn, read_round, ballot_tag)
 };
 
 }  // namespace minitx

@@ -112,6 +112,8 @@ void LocalCopy::erase() {
 }
 
 void LocalCopy::begin_import(Lsn primary_lsn, bool is_forked) {
+  log_before_import_ = is_loaded() ? std::pair(get_log().get_log_id(), get_log().get_synced_lsn())
+                                   : std::pair<uint64_t, Lsn>();
   begin_operation();
   is_importing_ = true;
   is_replacing_damage_ = is_damaged();
@@ -130,7 +132,15 @@ void LocalCopy::abort_import() {
   begin_operation();
   // The log of damaged data was not truncated, so it may end with records that the primary lacks.
   persisted_lsn_ = persisted_lsn_before_import_;
-  storage_.open([this](const Status& status) {
+  storage_.open([this](Status status) {
+    // Damage to the last frame looks like a torn write, but a voter must forget nothing.
+    const auto [log_id, synced_lsn] = log_before_import_;
+    if (status.ok() && get_log().get_log_id() == log_id && get_log().get_last_lsn() < synced_lsn) {
+      status =
+          make_error(StatusCode::kCorruption,
+                     "the log lacks synced records: directory={} last_lsn={:#x} synced_lsn={:#x}",
+                     disk_.get_directory(), get_log().get_last_lsn(), synced_lsn);
+    }
     finish_operation(status.ok() && !is_log_valid_ ? damage_ : status);
   });
 }

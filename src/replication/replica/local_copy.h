@@ -154,6 +154,7 @@ class LocalCopy final : private StorageHandler {
   std::string foreign_file_prefix_;
   Ballot ballot_ = 0;
   Lsn persisted_lsn_ = 0;
+  std::pair<uint64_t, Lsn> log_before_import_;  // Its id and its synced LSN.
   Lsn persisted_lsn_before_import_ = 0;
   Lsn stored_persisted_lsn_ = 0;
 

@@ -66,10 +66,13 @@ struct BeginLog {
 
 enum class AppendKind : uint8_t {
   kHeartbeat,
-  kFragment,  // The next Append that is not a heartbeat continues `data`.
-  kBatch,
-  kCheckpointPiece,
-  kReadRound,  // A heartbeat that the follower's proxy may answer.
+  kFragment,         // The next Append that is not a heartbeat continues `data`.
+  kBatch,            // `data` is one whole batch.
+  kCheckpointPiece,  // `data` is one whole piece.
+  kReadRound,        // A heartbeat that the follower's proxy may answer.
+  // Ends a batch or a piece. Like that of kFragment, `data` may start inside an application's
+  // bytes.
+  kLastFragment,
 };
 
 struct Append {

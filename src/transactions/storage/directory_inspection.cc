@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "storage/log_confirmation.h"
 
 namespace minitx {
 namespace {
@@ -17,6 +18,11 @@ Status inspect_log(Disk& disk, const LogAnchor& anchor, RecordVisitor apply_reco
   report.segment_count = scan.index.get_segments().size();
   if (!scan.torn_file_name.empty()) {
     report.notes.push_back(fmt::format("{} starts with a torn frame", scan.torn_file_name));
+  }
+  MINITX_ASSIGN_OR_RETURN(const LogConfirmation confirmation, read_log_confirmation(disk));
+  if (confirmation.is_damaged) {
+    report.notes.push_back(fmt::format("{} is damaged: valid_copy_count={}", kConfirmationName,
+                                       confirmation.ends.size()));
   }
   const auto visit_record = [&](Lsn lsn, ByteView payload) {
     ++report.record_count;

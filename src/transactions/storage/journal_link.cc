@@ -2,46 +2,84 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/safety_rules.h"
+#include "config/files.h"
 
 namespace minitx {
 namespace {
 
-Status open_journal(Disk& disk, const JournalReference& reference, std::unique_ptr<File>& file) {
-  auto result = disk.open_file(kJournalLinkName, OpenMode::kExisting);
+std::string format_name_prefix(const JournalReference& reference) {
+  return fmt::format("{}.{:016x}-", kJournalLinkName, reference.grant_id);
+}
+
+std::string format_link_name(const JournalReference& reference) {
+  return fmt::format("{}{:016x}", format_name_prefix(reference), reference.synced_position);
+}
+
+StatusOr<std::vector<std::string>> list_link_names(Disk& disk) {
+  MINITX_ASSIGN_OR_RETURN(std::vector<std::string> names, disk.list_files());
+  std::erase_if(names, [](const std::string& name) {
+    return name != kJournalLinkName && !name.starts_with(std::string(kJournalLinkName) + ".");
+  });
+  return names;
+}
+
+// `names` is sorted. A copy over the directory can add an older file of the same grant.
+std::string select_link_name(const std::vector<std::string>& names,
+                             const JournalReference& reference) {
+  const auto name = std::find_if(names.rbegin(), names.rend(), [&](const std::string& candidate) {
+    return candidate.starts_with(format_name_prefix(reference));
+  });
+  return name == names.rend() ? kJournalLinkName : *name;
+}
+
+Status open_journal(Disk& disk, const std::string& name, const JournalReference& reference,
+                    std::unique_ptr<File>& file) {
+  auto result = disk.open_file(name, OpenMode::kExisting);
   if (!result.ok() && result.status().code() != StatusCode::kNotFound) return result.status();
   if (!result.ok() || !reference.has_valid_size() || (*result)->get_size() < reference.ring_bytes) {
-    return make_damage_error(disk, kJournalLinkName, 0, "the file is missing or truncated");
+    return make_damage_error(disk, result.ok() ? name : format_name_prefix(reference) + "*", 0,
+                             "the file is missing or truncated");
   }
   file = *std::move(result);
   return {};
 }
 
-StatusOr<Bytes> extract_batches(const Disk& disk, ByteView ring, const JournalReference& reference,
-                                Lsn last_lsn) {
+StatusOr<Bytes> extract_batches(const Disk& disk, const std::string& name, ByteView ring,
+                                const JournalReference& reference, Lsn last_lsn) {
   StatusOr<Bytes> batches = extract_journal_batches(ring, reference, last_lsn);
   if (batches.ok()) return batches;
-  return make_damage_error(disk, kJournalLinkName, 0, batches.status().message());
+  return make_damage_error(disk, name, 0, batches.status().message());
 }
 
 }  // namespace
 
+std::string get_journal_path_prefix(const std::string& data_directory) {
+  return fmt::format("{}/{}-", get_parent_directory(data_directory), kJournalLinkName);
+}
+
 StatusOr<Bytes> read_journal_batches(Disk& disk, const JournalReference& reference, Lsn last_lsn) {
+  MINITX_ASSIGN_OR_RETURN(const auto names, list_link_names(disk));
+  const std::string name = select_link_name(names, reference);
   std::unique_ptr<File> file;
-  MINITX_RETURN_IF_ERROR(open_journal(disk, reference, file));
+  MINITX_RETURN_IF_ERROR(open_journal(disk, name, reference, file));
   AlignedBuffer ring;
   MINITX_RETURN_IF_ERROR(
       convert_read_error(file->read_blocking(0, ring.reset(reference.ring_bytes))));
-  return extract_batches(disk, ring.get_view(), reference, last_lsn);
+  return extract_batches(disk, name, ring.get_view(), reference, last_lsn);
 }
 
-void JournalLink::restore(const JournalReference& reference) {
+Status JournalLink::restore(const JournalReference& reference) {
+  MINITX_ASSIGN_OR_RETURN(inherited_names_, list_link_names(context_.disk));
+  name_ = select_link_name(inherited_names_, reference);
   reference_ = reference;
   state_ = State::kRetained;
   if (reference.file_id == 0) remove_file();
+  return {};
 }
 
 DiskCallback JournalLink::continue_attachment(Task next_step) {
@@ -54,21 +92,25 @@ DiskCallback JournalLink::continue_attachment(Task next_step) {
 
 void JournalLink::attach(const std::string& path, const JournalReference& reference,
                          DiskCallback callback) {
+  const std::string prefix = get_journal_path_prefix(context_.disk.get_directory());
+  if (!path.starts_with(prefix) || path.find('/', prefix.size()) != std::string::npos) {
+    return callback(make_error(StatusCode::kPermissionDenied,
+                               "the offered file is no host journal: path={:?} expected_prefix={}",
+                               path, prefix));
+  }
   state_ = State::kChanging;
   on_attached_ = std::move(callback);
-  context_.disk.link_file(path, kJournalLinkName,
+  name_ = format_link_name(reference);
+  context_.disk.link_file(path, name_,
                           continue_attachment([this, reference] { sync_link(reference); }));
 }
 
 void JournalLink::sync_link(const JournalReference& reference) {
-  const Status status = open_journal(context_.disk, reference, file_);
+  const Status status = open_journal(context_.disk, name_, reference, file_);
   if (!status.ok()) return finish_attachment(status);
-  // The file's link count must be durable too.
-  file_->sync(continue_attachment([this, reference] {
-    context_.disk.sync_directory(continue_attachment([this, reference] {
-      reference_ = reference;
-      store_metadata_([this] { finish_attachment({}); });
-    }));
+  context_.disk.sync_directory(continue_attachment([this, reference] {
+    reference_ = reference;
+    store_metadata_([this] { finish_attachment({}); });
   }));
 }
 
@@ -79,9 +121,27 @@ void JournalLink::finish_attachment(const Status& status) {
   if (!status.ok()) context_.handler.handle_storage_progress();
 }
 
+void JournalLink::update_name() {
+  const std::string name = format_link_name(reference_);
+  if (state_ != State::kRetained || file_ == nullptr || is_renaming_ || name == name_) return;
+  is_renaming_ = true;
+  context_.disk.rename_in_background(
+      name_, name, [this, name, lifetime = std::weak_ptr(lifetime_)](const Status& status) {
+        if (lifetime.expired()) return;
+        is_renaming_ = false;
+        // Both names are valid, so the next call repeats a failed step.
+        if (status.ok()) {
+          name_ = name;
+          context_.disk.sync_directory([](const Status&) {});
+        }
+        remove_if_obsolete();
+        context_.handler.handle_storage_progress();
+      });
+}
+
 void JournalLink::recover(DiskCallback callback) {
   if (file_ == nullptr) {
-    const Status status = open_journal(context_.disk, reference_, file_);
+    const Status status = open_journal(context_.disk, name_, reference_, file_);
     if (!status.ok()) return callback(status);
   }
   auto read_ring = [this, callback = std::move(callback)](const Status& status) mutable {
@@ -96,7 +156,8 @@ void JournalLink::recover(DiskCallback callback) {
 }
 
 StatusOr<Bytes> JournalLink::take_batches(Lsn last_lsn) {
-  StatusOr<Bytes> batches = extract_batches(context_.disk, ring_.get_view(), reference_, last_lsn);
+  StatusOr<Bytes> batches =
+      extract_batches(context_.disk, name_, ring_.get_view(), reference_, last_lsn);
   ring_.clear(0);
   if (batches.ok() && !batches->empty()) {
     spdlog::info("records are recovered from the host journal: after_lsn={:#x} batch_bytes={}",
@@ -105,10 +166,10 @@ StatusOr<Bytes> JournalLink::take_batches(Lsn last_lsn) {
   return batches;
 }
 
-void JournalLink::release(Lsn last_lsn, Task on_synced) {
+void JournalLink::release(Lsn last_lsn, Task on_removed) {
   state_ = State::kReleased;
   required_lsn_ = last_lsn;
-  on_synced_ = std::move(on_synced);
+  on_removed_ = std::move(on_removed);
   remove_if_obsolete();
 }
 
@@ -119,19 +180,22 @@ void JournalLink::handle_log_progress(uint64_t log_id, Lsn synced_lsn) {
 }
 
 void JournalLink::remove_if_obsolete() {
-  if (state_ != State::kReleased || synced_lsn_ < required_lsn_) return;
+  if (state_ != State::kReleased || synced_lsn_ < required_lsn_ || is_renaming_) return;
   state_ = State::kChanging;
   reference_ = {};
-  std::exchange(on_synced_, nullptr)();
   store_metadata_([this] {
     remove_file();
+    std::exchange(on_removed_, nullptr)();
     context_.handler.handle_storage_progress();
   });
 }
 
 void JournalLink::remove_file() {
-  // A link that remains costs only space, and the next one replaces it.
-  if (!is_removed()) std::ignore = context_.disk.remove_file(kJournalLinkName);
+  // A link that remains costs only space, until the next start.
+  inherited_names_.push_back(name_);
+  for (const std::string& name : std::exchange(inherited_names_, {})) {
+    if (context_.disk.has_file(name)) std::ignore = context_.disk.remove_file(name);
+  }
   file_.reset();
   state_ = State::kAbsent;
 }

@@ -3,17 +3,25 @@
 // The link keeps the file whatever becomes of the proxy that writes it, so the directory alone
 // holds everything that was acknowledged for its replica. The metadata refers to the link from
 // before the first acknowledgment until the log has synced the last, so a missing link is damage.
+//
+// Other replicas link the same file, so an earlier copy of this directory must not overwrite it.
+// The link's name therefore has the grant id and a recent position of the file.
 #pragma once
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "storage/journal_file.h"
 #include "storage/storage_context.h"
 
 namespace minitx {
 
+// Starts the name of each link, and is the whole name in format version 4.
 inline constexpr const char* kJournalLinkName = "host.journal";
+
+// Starts the path of each journal that `data_directory` may link.
+std::string get_journal_path_prefix(const std::string& data_directory);
 
 // Like JournalLink::recover and take_batches, for a stopped replica. Changes no file. Blocks.
 StatusOr<Bytes> read_journal_batches(Disk& disk, const JournalReference& reference, Lsn last_lsn);
@@ -27,29 +35,32 @@ class JournalLink {
       : context_(context), store_metadata_(std::move(store_metadata)) {}
 
   // Takes over the link of an earlier process.
-  void restore(const JournalReference& reference);
+  Status restore(const JournalReference& reference);
   const JournalReference& get_reference() const { return reference_; }
   bool may_attach() const { return state_ == State::kAbsent; }
-  // The end of a removal or of a failed attachment calls StorageHandler::handle_storage_progress.
-  bool is_changing() const { return state_ == State::kChanging; }
+  // The end of a removal, of a rename or of a failed attachment calls
+  // StorageHandler::handle_storage_progress.
+  bool is_changing() const { return state_ == State::kChanging || is_renaming_; }
   // Returns whether the journal may hold batches that the log with `log_id` has not synced.
   bool extends_log(uint64_t log_id) const {
     return state_ != State::kChanging && reference_.extends_log(log_id);
   }
-  bool is_removed() const { return !context_.disk.has_file(kJournalLinkName); }
+  bool is_removed() const { return !is_renaming_ && !context_.disk.has_file(name_); }
 
   // Durably links the file at `path`. After a success, the link stays until release. Precondition:
   // may_attach().
   void attach(const std::string& path, const JournalReference& reference, DiskCallback callback);
   // The next update of the metadata stores the position.
   void set_synced_position(uint64_t position) { reference_.synced_position = position; }
+  // Puts that position into the link's name.
+  void update_name();
   // Seals the journal, so that its writer acknowledges nothing more, and reads it.
   void recover(DiskCallback callback);
   // Follows a successful recover. See extract_journal_batches.
   StatusOr<Bytes> take_batches(Lsn last_lsn);
-  // Once the log has synced `last_lsn`, runs `on_synced` and removes the link.
+  // Once the log has synced `last_lsn`, removes the link and runs `on_removed`.
   void release(
-      Lsn last_lsn, Task on_synced = [] {});
+      Lsn last_lsn, Task on_removed = [] {});
   // Call whenever the log that a restart would open has changed.
   void handle_log_progress(uint64_t log_id, Lsn synced_lsn);
 
@@ -67,8 +78,11 @@ class JournalLink {
   MetadataWriter store_metadata_;
   State state_ = State::kAbsent;
   JournalReference reference_;
+  std::string name_;
+  bool is_renaming_ = false;
+  std::vector<std::string> inherited_names_;  // The links that an earlier process has left.
   DiskCallback on_attached_;
-  Task on_synced_;
+  Task on_removed_;
   Lsn required_lsn_ = 0;
   Lsn synced_lsn_ = 0;
   AlignedBuffer ring_;

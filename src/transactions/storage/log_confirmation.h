@@ -1,6 +1,8 @@
 // Records the synced end of a log in another file, so that the loss of its last frames cannot pass
-// as a torn tail. One copy suffices, because the log does not need it.
+// as a torn tail.
 #pragma once
+
+#include <vector>
 
 #include "storage/aligned_buffer.h"
 #include "storage/disk_queue.h"
@@ -10,8 +12,13 @@ namespace minitx {
 
 inline constexpr const char* kConfirmationName = "log.confirmation";
 
-// Returns an empty value if the file is missing or damaged.
-StatusOr<NewestSegment> read_log_confirmation(Disk& disk);
+struct LogConfirmation {
+  std::vector<NewestSegment> ends;  // Of the valid copies. They differ after a torn write.
+  bool is_damaged = false;          // No crash explains the contents of a copy.
+};
+
+// Returns an empty value if the file is missing.
+StatusOr<LogConfirmation> read_log_confirmation(Disk& disk);
 
 class LogConfirmationWriter {
  public:

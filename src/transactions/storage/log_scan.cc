@@ -45,10 +45,11 @@ class LogScanner {
 
   // After kCorruption, the scan has the frames before the damage.
   Status scan_directory() {
-    MINITX_ASSIGN_OR_RETURN(const NewestSegment confirmed, read_log_confirmation(disk_));
-    if (confirmed.log_id == anchor_.log_id &&
-        confirmed.get_fields() > newest_segment_.get_fields()) {
-      newest_segment_ = confirmed;
+    MINITX_ASSIGN_OR_RETURN(const LogConfirmation confirmation, read_log_confirmation(disk_));
+    for (const NewestSegment& end : confirmation.ends) {
+      if (end.log_id == anchor_.log_id && end.get_fields() > newest_segment_.get_fields()) {
+        newest_segment_ = end;
+      }
     }
     MINITX_ASSIGN_OR_RETURN(scan_.file_names, list_segment_files(disk_));
     MINITX_ASSIGN_OR_RETURN(const auto file_names, disk_.list_files());
@@ -62,10 +63,27 @@ class LogScanner {
       }
     }
     const Status status = scan_segments();
-    return first_damage.ok() ? status : first_damage;
+    MINITX_RETURN_IF_ERROR(first_damage);
+    MINITX_RETURN_IF_ERROR(status);
+    return confirmation.is_damaged && confirmation.ends.empty() ? check_no_invalid_tail()
+                                                                : Status();
   }
 
  private:
+  // Without a confirmation, a torn tail cannot be told from damage to a confirmed frame.
+  Status check_no_invalid_tail() {
+    if (live_segments_.empty()) return {};
+    const std::optional<FrameHeader> header = read_header_at(end_offset_);
+    const ByteView block =
+        reader_.read_from(end_offset_, kDiskBlockBytes).substr(0, kDiskBlockBytes);
+    const bool is_unwritten = header ? header->segment_sequence < live_segments_.back().sequence
+                                     : block.find_first_not_of('\0') == ByteView::npos;
+    if (is_unwritten) return {};
+    return make_damage_error(
+        disk_, end_file_name_, end_offset_,
+        fmt::format("invalid log frame, and {} is damaged", kConfirmationName));
+  }
+
   Status scan_segments() {
     std::ranges::sort(live_segments_, {}, &LogSegment::sequence);
     for (size_t index = 0; index < live_segments_.size(); ++index) {

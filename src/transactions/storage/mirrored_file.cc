@@ -13,7 +13,7 @@ constexpr uint32_t kMirroredMagic = 0x4d58544d;  // "MTXM"
 // the compact log records, which a release that writes version 1 would take for damage.
 // Version 3 adds Manifest::persisted_lsn, the NewestSegment in the metadata, and
 // kSegmentNameSuffix. Version 4 excludes releases that ignore the address of a directory.
-constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kFormatVersion = 5;
 constexpr uint32_t kMinFormatVersion = 1;
 
 struct CopyHeader {

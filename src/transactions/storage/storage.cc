@@ -142,7 +142,9 @@ void Storage::open(StorageCallback callback) {
         context_.disk, stored, newest_segment_, &stored_persisted_lsn_, &journal);
     if (!metadata.ok()) return finish_exclusive_operation(metadata.status());
     metadata_ = *std::move(metadata);
-    journal_link_.restore(journal);
+    if (Status status = journal_link_.restore(journal); !status.ok()) {
+      return finish_exclusive_operation(std::move(status));
+    }
     metadata_file_ = std::make_unique<MirroredFile>(context_, kMetadataName, stored);
   }
   open_checkpoint([this] {
@@ -435,6 +437,7 @@ void Storage::schedule_file_check() {
     schedule_file_check();
     if (context_.blocked_queue_count > 0) return;
     log_->check_files();
+    journal_link_.update_name();
     const Lsn lsn = std::min(persisted_lsn_, log_->get_synced_lsn());
     const bool has_new_lsn = lsn > stored_persisted_lsn_ &&
                              newest_segment_.log_id == store_->get_manifest().anchor.log_id;

@@ -257,7 +257,8 @@ def move_released_replica(context: FaultContext) -> Steps:
     cut_power(context, [source])
     stop_for_damage(context, source)
     command = [MINITX, "release", str(source.backing_directory / "data"), "--to", address]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    # The backing directory is the source itself, under another path and outside its host.
+    subprocess.run([*command, "--source-gone"], check=True, stdout=subprocess.DEVNULL)
     source.start_process()
     source.is_exit_expected = True
     source.wait_for_exit()

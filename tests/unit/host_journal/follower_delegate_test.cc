@@ -16,7 +16,7 @@ class FollowerDelegateTest : public testing::Test {
     ScriptedStream& stream = streams_.emplace_back();
     stream.grant_id = streams_.size();
     stream.delegate = journals_.create_delegate(stream, "host:1");
-    stream.send_from_follower(JournalRequest{node_id, "/data/node"});
+    stream.send_from_follower(JournalRequest{node_id, "/data/node", stream.grant_id});
     world_.run_for(10ms);
     stream.send_grant(world_);
     return stream;
@@ -228,6 +228,39 @@ TEST_F(FollowerDelegateTest, FileOfADeadFollowerStopsChanging) {
   sync_batches(other, 2, 2);
   EXPECT_EQ(other.end_count, 1);
   EXPECT_TRUE(other.read_ring() == ring);
+}
+
+TEST_F(FollowerDelegateTest, FileOfAFollowerThatDiesBeforeItsGrantStopsChanging) {
+  ScriptedStream& other = add_follower(1);
+  ScriptedStream& dead = streams_.emplace_back();
+  dead.delegate = journals_.create_delegate(dead, "host:1");
+  dead.send_from_follower(JournalRequest{0, "/data/node"});
+  ASSERT_EQ(dead.offer.file_id, other.offer.file_id);
+  dead.delegate.reset();
+  world_.run_for(1s);
+  EXPECT_EQ(other.end_count, 1);
+}
+
+TEST_F(FollowerDelegateTest, FileOfADeadFollowerTakesNoOtherReplicaOfItsNode) {
+  add_follower(1);
+  ScriptedStream& dead = add_follower(0);
+  dead.delegate.reset();
+  EXPECT_NE(add_follower(0).file, dead.file);
+}
+
+TEST_F(FollowerDelegateTest, LastFragmentIsNoBatch) {
+  ScriptedStream& stream = add_follower(0);
+  EXPECT_FALSE(stream.send_append({.kind = AppendKind::kLastFragment, .data = create_batch(2)}));
+  world_.run_for(1s);
+  EXPECT_THAT(*stream.recover_batches(1), IsEmpty());
+}
+
+TEST_F(FollowerDelegateTest, ReceiptHasTheTagFromAfterItsSync) {
+  ScriptedStream& stream = add_follower(0);
+  stream.send_batch(2);
+  stream.ballot_tag = 7;
+  world_.run_for(1s);
+  EXPECT_EQ(stream.receipt.ballot_tag, 7);
 }
 
 TEST_F(FollowerDelegateTest, GrantOfAnEndedFileIsRefused) {

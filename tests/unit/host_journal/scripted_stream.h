@@ -39,6 +39,8 @@ struct ScriptedStream : StreamDelegate::Port {
   void send_to_opener(ByteView message) override {
     receipt = decode_message<JournalReceipt>(message).value();
   }
+  BallotTag get_server_tag() override { return ballot_tag; }
+  void publish_receipt(const PublishedReceipt& /*receipt*/) override {}
 
   template <typename Message>
   void send_from_follower(const Message& message) {
@@ -73,6 +75,7 @@ struct ScriptedStream : StreamDelegate::Port {
   }
 
   uint64_t grant_id = 1;
+  BallotTag ballot_tag = 1;
   Bytes forwarded_data;
   JournalOffer offer;
   JournalProgress progress;

@@ -7,6 +7,7 @@
 #include "host_journal/journal_set.h"
 #include "links/relay.h"
 #include "links/routed_network.h"
+#include "storage/directory_inspection.h"
 #include "storage/journal_link.h"
 #include "unit/replica/salvage_helper.h"
 #include "unit/safety_rules.h"
@@ -67,6 +68,15 @@ class JournalClusterTest : public TestCluster {
   }
   void kill_proxy(const TestMachine& machine) { proxies_.erase(get_address_host(machine.address)); }
 
+  // Of the follower. Returns an empty name if there is no link.
+  std::string find_link_name() {
+    const std::vector<std::string> names = get_follower().disk.list_files();
+    const auto name = std::ranges::find_if(
+        names, [](const std::string& name) { return name.starts_with(kJournalLinkName); });
+    return name == names.end() ? "" : *name;
+  }
+  FileContent* find_link() { return get_follower().disk.find_file(find_link_name()); }
+
   void add_update() {
     increment_counter();
     ++expected_counter_;
@@ -74,7 +84,7 @@ class JournalClusterTest : public TestCluster {
 
   void start_journaled_cluster(size_t node_count = 1) {
     start_cluster(3, node_count);
-    wait_until([&] { return get_follower().disk.find_file(kJournalLinkName) != nullptr; });
+    wait_until([&] { return find_link() != nullptr; });
     // The receipts start once a follower has synced a journaled batch itself.
     for (int count = 0; count < 3; ++count) {
       world_.run_for(2s);
@@ -88,6 +98,15 @@ class JournalClusterTest : public TestCluster {
     get_lagging_follower().kill();
     get_follower().process->pause();
     for (int count = 0; count < 3; ++count) add_update();
+  }
+
+  void kill_followers_unnoticed() {
+    replica_options_.follower_timeout = 20s;
+    start_journaled_cluster();
+    get_lagging_follower().kill();
+    world_.get_network().partition_hosts(get_follower().address,
+                                         get_proxy(get_follower()).get_host_name());
+    get_follower().kill();
   }
 
   // Also replaces the client, which would be a witness.
@@ -119,11 +138,12 @@ class JournalClusterTest : public TestCluster {
 
   // Replaces the follower's link with an edited copy, or with nothing.
   void edit_journal(absl::FunctionRef<void(std::optional<FileContent>&)> edit) {
+    const std::string name = find_link_name();
     SimulatedDisk::Snapshot files = get_follower().disk.take_snapshot();
-    std::optional<FileContent> journal = files.at(kJournalLinkName);
-    files.erase(kJournalLinkName);
+    std::optional<FileContent> journal = files.at(name);
+    files.erase(name);
     edit(journal);
-    if (journal) files[kJournalLinkName] = *journal;
+    if (journal) files[name] = *journal;
     get_follower().disk.restore_snapshot(files);
   }
 
@@ -186,7 +206,7 @@ TEST_F(JournalClusterTest, PowerLossAtEachStepOfTheRecoveryLosesNothing) {
     get_follower().disk.restore_snapshot(files);
     start_machine(get_follower());
     world_.run_for(delay);
-    has_link = get_follower().disk.find_file(kJournalLinkName) != nullptr;
+    has_link = find_link() != nullptr;
     get_follower().lose_power();
     start_stopped_machines();
     ASSERT_EQ(read_counter(), expected_counter_) << "delay_us=" << delay / 1us;
@@ -211,7 +231,7 @@ SAFETY_RULE_TEST_F(JournalClusterTest, TruncatedJournalIsDamage, SafetyRule::kJo
 
 SAFETY_RULE_TEST_F(JournalClusterTest, ZeroedFrameIsDamage, SafetyRule::kJournalDamage) {
   start_journaled_cluster();
-  const FileContent old_journal = *get_follower().disk.find_file(kJournalLinkName);
+  const FileContent old_journal = *find_link();
   commit_through_journal();
   expect_detected_damage([&](auto& journal) {
     Bytes old_block(kDiskBlockBytes, '\0');
@@ -227,7 +247,7 @@ SAFETY_RULE_TEST_F(JournalClusterTest, ZeroedFrameIsDamage, SafetyRule::kJournal
 
 SAFETY_RULE_TEST_F(JournalClusterTest, OldJournalIsDamage, SafetyRule::kJournalDamage) {
   start_journaled_cluster();
-  const FileContent old_journal = *get_follower().disk.find_file(kJournalLinkName);
+  const FileContent old_journal = *find_link();
   add_update();
   // The metadata stores the journal's position together with the persisted LSN.
   world_.run_for(5s);
@@ -258,6 +278,23 @@ TEST_F(JournalClusterTest, ElectionReadsTheJournalOfAKilledProxy) {
   EXPECT_EQ(read_counter(), expected_counter_);
 }
 
+SAFETY_RULE_TEST_F(JournalClusterTest, VoterNoticesADamagedLastFrame, SafetyRule::kJournalDamage) {
+  start_journaled_cluster();
+  isolate_primary_from_lagging_follower();
+  const FileContent old_journal = *find_link();
+  add_update();
+  replace_client();
+  get_primary().process->pause();
+  Bytes old_bytes(old_journal.get_size(), '\0');
+  old_journal.read(0, old_bytes);
+  find_link()->write_durably(0, old_bytes);
+  kill_proxy(get_follower());
+  EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8), {.timeout = 10s}).committed);
+  world_.get_network().heal_partitions();
+  get_primary().process->resume();
+  EXPECT_EQ(read_counter(), expected_counter_);
+}
+
 TEST_F(JournalClusterTest, ElectionReadsTheJournalOfAPausedProxy) {
   start_journaled_cluster();
   isolate_primary_from_lagging_follower();
@@ -285,6 +322,19 @@ SAFETY_RULE_TEST_F(JournalClusterTest, DeposedPrimaryGetsNoReceipt, SafetyRule::
   get_primary().kill();
   network.heal_partitions();
   EXPECT_GE(read_counter(), expected_counter_);
+}
+
+// The proxy has not seen the close, and the follower may have restarted on a copy of its directory.
+SAFETY_RULE_TEST_F(JournalClusterTest, ReceiptForADeadFollowerConfirmsNoRead,
+                   SafetyRule::kJournalReceiptTag) {
+  kill_followers_unnoticed();
+  EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8), {.timeout = 1s}).committed);
+}
+
+SAFETY_RULE_TEST_F(JournalClusterTest, ReceiptForADeadFollowerCommitsNoUpdate,
+                   SafetyRule::kJournalReceiptTag) {
+  kill_followers_unnoticed();
+  EXPECT_FALSE(execute(Minitransaction().add(0, 0, 1), {.timeout = 1s}).committed);
 }
 
 // Node 0 returns with old disks. Only the proxies of node 1's followers hold the evidence.
@@ -351,14 +401,13 @@ class ProxyFaultTest : public JournalClusterTest,
 // The steps are those of the attachment, the grant and the first receipts.
 TEST_P(ProxyFaultTest, AfterANewLink) {
   start_journaled_cluster();
-  SimulatedDisk& disk = get_follower().disk;
-  const FileContent* old_file = disk.find_file(kJournalLinkName);
+  const FileContent* old_file = find_link();
   // No new file may get the address of the old one.
   std::vector<std::shared_ptr<FileContent>> old_files;
   for (const auto& [path, file] : world_.get_shared_files()) old_files.push_back(file.lock());
-  disk.find_file(kJournalLinkName)->truncate(old_file->get_size() - kDiskBlockBytes);
+  find_link()->truncate(old_file->get_size() - kDiskBlockBytes);
   fail_proxy_and_primary([&] {
-    const FileContent* file = disk.find_file(kJournalLinkName);
+    const FileContent* file = find_link();
     return file != nullptr && file != old_file;
   });
 }
@@ -373,11 +422,29 @@ INSTANTIATE_TEST_SUITE_P(, ProxyFaultTest,
 
 TEST_F(JournalClusterTest, RemovedLinkOfARunningFollowerIsReplaced) {
   start_journaled_cluster();
-  ASSERT_TRUE(get_follower().mount->remove_file(kJournalLinkName).ok());
+  ASSERT_TRUE(get_follower().mount->remove_file(find_link_name()).ok());
   add_update();
-  wait_until([&] { return get_follower().disk.find_file(kJournalLinkName) != nullptr; });
+  wait_until([&] { return find_link() != nullptr; });
   wait_until_healthy();
   expect_equal_images();
+}
+
+TEST_F(JournalClusterTest, PowerLossAtEachStepOfARenameKeepsTheLink) {
+  start_journaled_cluster();
+  for (Duration delay = 0us; delay < 1ms; delay += 200us) {
+    const std::string old_name = find_link_name();
+    add_update();
+    wait_until([&] { return find_link_name() != old_name; });
+    world_.run_for(delay);
+    get_follower().lose_power();
+    const std::unique_ptr<Disk> disk = get_follower().disk.mount(client_process_);
+    const StatusOr<DirectoryReport> report = inspect_directory(
+        *disk, {[](ByteView) { return Status(); }, [](Lsn, ByteView) { return Status(); }});
+    EXPECT_EQ(report.status().message(), "");
+    start_machine(get_follower());
+    wait_until_healthy();
+    world_.run_for(2s);
+  }
 }
 
 TEST_F(JournalClusterTest, SalvageReadsTheJournal) {
@@ -394,7 +461,7 @@ TEST_F(JournalClusterTest, GracefulStopLeavesNoLink) {
   start_journaled_cluster();
   add_update();
   stop_gracefully(get_follower());
-  EXPECT_EQ(get_follower().disk.find_file(kJournalLinkName), nullptr);
+  EXPECT_EQ(find_link(), nullptr);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include <array>
 #include <thread>
 
+#include "config/files.h"
 #include "runtime/write_ring.h"
 #include "unit/runtime/runtime_fixture.h"
 
@@ -59,6 +60,25 @@ class LinuxDiskTest : public RuntimeTest {
       unwrap(open_disk(*loop_, data_directory_, OpenMode::kCreateIfMissing));
   std::unique_ptr<File> file_ = unwrap(disk_->open_file("log", OpenMode::kCreateIfMissing));
 };
+
+TEST_F(LinuxDiskTest, LinksOnlyAFileOfItsUserInADirectoryOfItsUser) {
+  if (geteuid() != 0) GTEST_SKIP() << "changing the owner requires root";
+  const std::string parent = directory_ + "/parent";
+  const std::string path = parent + "/shared";
+  ASSERT_TRUE(replace_file(path, "").ok());
+  const auto link_file = [&] {
+    return run_operation(
+        [&](DiskCallback callback) { disk_->link_file(path, "link", std::move(callback)); });
+  };
+  for (const std::string& foreign_path : {path, parent}) {
+    ASSERT_EQ(chown(foreign_path.c_str(), 65532, 0), 0);
+    EXPECT_EQ(link_file().code(), StatusCode::kPermissionDenied) << foreign_path;
+    EXPECT_FALSE(disk_->has_file("link"));
+    ASSERT_EQ(chown(foreign_path.c_str(), 0, 0), 0);
+  }
+  EXPECT_EQ(link_file().message(), "");
+  EXPECT_TRUE(disk_->has_file("link"));
+}
 
 TEST_F(LinuxDiskTest, ReadsWrittenBytesAndZerosElsewhere) {
   ASSERT_TRUE(write_block(kDiskBlockBytes, 'a').ok());
