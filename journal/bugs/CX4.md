@@ -8,6 +8,8 @@
 
 **Fix.** The first membership of a server replaces the file's list, unless the failure log or a request has already named a node that it lacks.
 
+**Failed attempt.** At first an item of a planned node then became invalid. The simulator showed that clients which start during `add-nodes` rely on waiting for that node, so such an item still waits.
+
 **Cost.** None.
 
 **Test.** `ClientMembershipTest.FirstMembershipReplacesThePlannedNodesOfTheFile`.

@@ -97,6 +97,10 @@ Status Coordinator::merge_membership(Membership&& membership) {
   if (membership.version >= links_.get_membership().version &&
       membership.nodes.size() >= min_node_count) {
     has_server_membership_ = true;
+    if (membership.nodes.size() < get_nodes().size()) planned_nodes_ = get_nodes();
+    // An item may combine a planned node with the enlarged space of another.
+    std::copy_n(membership.nodes.begin(), std::min(membership.nodes.size(), planned_nodes_.size()),
+                planned_nodes_.begin());
     links_.set_membership(std::move(membership));
   }
   return {};
@@ -274,10 +278,14 @@ TransactionId Coordinator::execute(SessionId session_id, const Minitransaction& 
 
 void Coordinator::await_membership(Transaction& transaction, const Minitransaction& minitransaction,
                                    TimePoint deadline) {
-  membership_waiters_.emplace(transaction.id, MembershipWaiter{minitransaction, deadline,
-                                                               subscription_.refresh_membership()});
+  const uint64_t refresh_id = subscription_.refresh_membership();
+  // No confirmation makes the item of a planned node invalid, since that node may be about to join.
+  const bool is_planned = !needs_newer_membership(minitransaction, planned_nodes_);
+  membership_waiters_.emplace(
+      transaction.id,
+      MembershipWaiter{minitransaction, deadline, is_planned ? UINT64_MAX : refresh_id});
   transaction.deadline_timer.start_at(
-      std::min(deadline, scheduler_.get_time() + kMaxMembershipWait),
+      is_planned ? deadline : std::min(deadline, scheduler_.get_time() + kMaxMembershipWait),
       [this, id = transaction.id] { abort_membership_wait(id); });
 }
 
@@ -288,9 +296,11 @@ void Coordinator::abort_membership_wait(TransactionId transaction_id) {
     return end_membership_wait(transaction_id);
   Transaction& transaction = *transactions_.at(transaction_id);
   const Status error = transaction.plan.assign_transaction(minitransaction, get_nodes());
-  transaction.result = {.status = make_error(StatusCode::kAborted,
-                                             "no manager has confirmed the known nodes: {}",
-                                             error.message())};
+  transaction.result = {
+      .status = make_error(
+          StatusCode::kAborted,
+          "no manager has confirmed the known nodes, or a planned node has not joined: {}",
+          error.message())};
   membership_waiters_.erase(transaction_id);
   finish_transaction(transaction);
 }

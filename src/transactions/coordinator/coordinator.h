@@ -137,6 +137,8 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   absl::btree_map<TransactionId, MembershipWaiter> membership_waiters_;
   // Until then the nodes are those of the cluster file, which can list planned ones.
   bool has_server_membership_ = false;
+  // The known nodes, followed by the further ones of that file. Empty if it had none.
+  std::vector<NodeConfig> planned_nodes_;
   bool is_connected_ = false;
   Status subscription_error_;
   StatusCallback connect_callback_;

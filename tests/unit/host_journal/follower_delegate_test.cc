@@ -248,6 +248,16 @@ TEST_F(FollowerDelegateTest, FileOfADeadFollowerTakesNoOtherReplicaOfItsNode) {
   EXPECT_NE(add_follower(0).file, dead.file);
 }
 
+TEST_F(FollowerDelegateTest, HeartbeatReportsThePositionOfABatchThatWasNotHeld) {
+  ScriptedStream& stream = add_follower(0);
+  stream.send_batch(2);
+  stream.send_append({.kind = AppendKind::kHeartbeat});
+  const uint64_t old_position = stream.progress.synced_position;
+  world_.run_for(1ms);
+  stream.send_append({.kind = AppendKind::kHeartbeat});
+  EXPECT_GT(stream.progress.synced_position, old_position);
+}
+
 TEST_F(FollowerDelegateTest, LastFragmentIsNoBatch) {
   ScriptedStream& stream = add_follower(0);
   EXPECT_FALSE(stream.send_append({.kind = AppendKind::kLastFragment, .data = create_batch(2)}));

@@ -142,7 +142,7 @@ TEST_F(FileStateStoreTest, ChangesBeforeAndAfterAnInterruptedMigrationSurvive) {
     for (const auto& [name, content] : disk_.take_snapshot()) {
       Bytes header(kDiskBlockBytes, 0);
       content.read(0, header);
-      ASSERT_EQ(header.substr(8, 8), Bytes("MTXM\4\0\0\0", 8)) << name;
+      ASSERT_EQ(header.substr(8, 8), Bytes("MTXM\5\0\0\0", 8)) << name;
     }
   }
 }

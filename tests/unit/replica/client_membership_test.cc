@@ -122,6 +122,9 @@ TEST_F(ClientMembershipTest, FirstMembershipReplacesThePlannedNodesOfTheFile) {
   coordinator_ = std::make_unique<Coordinator>(config, client_process_, client_process_);
   world_.run_for(1s);
   EXPECT_EQ(coordinator_->get_nodes().size(), 1);
+  session_id_ = coordinator_->create_session({});
+  EXPECT_EQ(execute(Minitransaction().read(1, 0, 1)).status.code(), StatusCode::kAborted);
+  EXPECT_EQ(execute(Minitransaction().read(2, 0, 1)).status.code(), StatusCode::kInvalidArgument);
   submit_change(EnlargeNode{0, 2 * kNodeBytes});
   EXPECT_EQ(coordinator_->get_nodes()[0].size_bytes, 2 * kNodeBytes);
 }
