@@ -281,12 +281,16 @@ TEST_F(JournalClusterTest, ElectionReadsTheJournalOfAKilledProxy) {
 SAFETY_RULE_TEST_F(JournalClusterTest, VoterNoticesADamagedLastFrame, SafetyRule::kJournalDamage) {
   start_journaled_cluster();
   isolate_primary_from_lagging_follower();
-  const FileContent old_journal = *find_link();
-  add_update();
+  Bytes old_bytes(find_link()->get_size(), '\0');
+  // A heartbeat can forward the update to the follower.
+  do {
+    get_primary().process->resume();
+    find_link()->read(0, old_bytes);
+    add_update();
+    get_primary().process->pause();
+    world_.run_for(1ms);
+  } while (get_follower().get_status().last_lsn == get_primary().get_status().last_lsn);
   replace_client();
-  get_primary().process->pause();
-  Bytes old_bytes(old_journal.get_size(), '\0');
-  old_journal.read(0, old_bytes);
   find_link()->write_durably(0, old_bytes);
   kill_proxy(get_follower());
   EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8), {.timeout = 10s}).committed);
