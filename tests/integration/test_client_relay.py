@@ -12,7 +12,7 @@ DESCRIPTOR_LIMIT = 256
 # Clients get three quarters of the limit. The rest of the margin is for short-lived descriptors.
 MIN_USED_DESCRIPTOR_COUNT = DESCRIPTOR_LIMIT * 3 // 4 - 12
 HELLO_TYPE = 1
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 RELAYED_CLIENT_PURPOSE = 9
 
 

@@ -156,7 +156,7 @@ def test_only_a_saved_move_makes_a_manager_a_former_one(cluster, hosts):
         return run_minitx("replace", "--manager", index, "--with", hosts[0], "--no-start",
                           "--cluster", file, check=False)
 
-    descriptor = os.open(cluster.directory, os.O_RDONLY)
+    descriptor = os.open(f"{cluster.cluster_file}.lock", os.O_RDWR | os.O_CREAT, 0o600)
     fcntl.flock(descriptor, fcntl.LOCK_EX)
     result = replace_manager(1, cluster.cluster_file)
     os.close(descriptor)
