@@ -41,6 +41,9 @@ def test_replica_of_another_backup_is_refused(
     log_file = cluster.directory / "node-1-0.log"
     wait_until(lambda: "restored from another backup" in log_file.read_text(), "the refusal", 30)
     assert cluster.run("read", 1, 0, 3, "--timeout", "300ms", check=False).returncode == 1
+    cluster.stop("--node", 1)
+    result = cluster.run("node", "--node", 1, check=False, timeout=60)
+    assert result.returncode == 2 and "expected_backup_id" in result.stderr
 
     cluster.stop()
     shutil.rmtree(cluster.directory / "node-1-0")
@@ -166,3 +169,24 @@ def test_client_of_a_restored_cluster_outlasts_an_emptied_manager(start_cluster,
         wait_until(lambda: cluster.get_status()["failure_epoch"] > 0, "the adoption")
         cluster.start()
         wait_until(try_update, "an update after the restart", 30)
+
+
+def test_emptied_manager_does_not_join_two_backups(start_cluster, allocate_cluster):
+    source, cluster = start_cluster(node_count=2, replica_count=1), allocate_cluster()
+    restore_cluster(source, cluster, "--replicas", 1)
+    cluster.start()
+    cluster.stop()
+    source.run("write", 1, 0, "new")
+    source.run("backup", "--output", source.directory / "later")
+    for name in ["manager-0", "node-1-0"]:
+        shutil.rmtree(cluster.directory / name)
+    cluster.run("restore", "--from", source.directory / "later", "--node", 1)
+    # A replica that has replaced a restored one has no such file.
+    for path in cluster.directory.glob("node-0-0/restore-source*"):
+        path.unlink()
+    cluster.start("--manager", 0)
+    cluster.run("up", "--node", 1, "--timeout", "1s", check=False)
+    wait_until(lambda: cluster.get_status()["failure_epoch"], "the registration of node 1")
+    cluster.run("up", "--timeout", "1s", check=False)
+    log_file = cluster.directory / "node-0-0.log"
+    wait_until(lambda: "restored from another backup" in log_file.read_text(), "the refusal", 30)

@@ -10,7 +10,8 @@ import minitx
 import pytest
 from known_bugs import expect_known_bug
 from local_cluster import wait_until
-from salvaged_clusters import salvage_cluster
+from loopback_hosts import reserve_hosts, start_on_hosts
+from salvaged_clusters import salvage_cluster, start_from_backup
 from test_salvage import CHUNK_BYTES, damage_stored_text, read_bytes, write_checkpointed_data
 
 # write_checkpointed_data does not write here.
@@ -26,10 +27,36 @@ def test_chunks_come_from_the_replicas_that_have_them_intact(start_cluster, allo
         damage_stored_text([cluster.directory / f"node-0-{index}" / "extents"],
                            data[offset:offset + 32])
     address = cluster.run_json("salvage", "--dry-run")["nodes"][0]["source"]
-    salvage_cluster(cluster, target, "--use", address)
+    assert salvage_cluster(cluster, target, "--use", address)["is_lossless"]
     is_intact = read_bytes(target, 0, 0, len(data)) == data
-    with expect_known_bug("OY5"):
-        assert is_intact
+    assert is_intact
+
+
+def test_chunks_come_from_other_hosts(allocate_cluster):
+    hosts = reserve_hosts()
+    cluster, target = start_on_hosts(allocate_cluster(), hosts), allocate_cluster()
+    data = bytearray(write_checkpointed_data(cluster))
+    # Only the logs have these bytes.
+    for index in range(3):
+        cluster.run("write", 0, index * CHUNK_BYTES + 4096, "later")
+        data[index * CHUNK_BYTES + 4096:index * CHUNK_BYTES + 4101] = b"later"
+    directories = [each["data_directory"] for each in cluster.get_replicas(0)]
+    cluster.stop()
+    for index, directory in enumerate(directories):
+        offset = index * CHUNK_BYTES + 100
+        damage_stored_text([cluster.directory / directory / "extents"], data[offset:offset + 32])
+    summary_path, plan_path = cluster.directory / "summary", cluster.directory / "plan"
+    cluster.run("salvage", "summarize", "--verify", "--output", summary_path)
+    report = cluster.run_json("salvage", "plan", summary_path, "--output", plan_path)
+    source_host = report["nodes"][0]["source"].split(":")[0]
+    export_step = ("salvage", "export", "--plan", plan_path, "--output",
+                   cluster.directory / "salvaged", "--host")
+    assert "needs chunks of" in cluster.run(*export_step, source_host, check=False).stderr
+    for host in sorted(hosts, key=lambda each: each == source_host):
+        cluster.run(*export_step, host)
+    start_from_backup(cluster.directory / "salvaged", target)
+    is_intact = read_bytes(target, 0, 0, len(data)) == data
+    assert is_intact
 
 
 def test_intact_copy_without_direct_io_is_not_called_damaged(single_node, tmp_path):

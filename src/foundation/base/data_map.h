@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/codec.h"
 #include "minitx/minitransaction.h"
 
 namespace minitx {
@@ -31,6 +32,13 @@ inline Minitransaction make_data_map_read(NodeId node_id, uint64_t size_bytes) {
   transaction.append_item(ItemKind::kRead, node_id, kDataMapOffset,
                           (size_bytes - 1) / kDataMapUnitBytes / 8 + 1, kDataMapOperand);
   return transaction;
+}
+
+// Sets the bits of the units that overlap [offset, end). `map` has kDataMapBytes.
+inline void mark_data_range(uint64_t offset, uint64_t end, Bytes& map) {
+  for (uint64_t index = offset / kDataMapUnitBytes; index * kDataMapUnitBytes < end; ++index) {
+    map[index / 8] = static_cast<char>(map[index / 8] | 1 << index % 8);
+  }
 }
 
 struct DataRange {

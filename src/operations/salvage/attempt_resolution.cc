@@ -22,6 +22,24 @@ struct Part {
 };
 using Parts = std::vector<Part>;
 
+// A replica with an older checkpoint can list a commit that the chosen copy has released.
+void add_released_commits(NodeId node_id, const SurvivingLog& log,
+                          std::map<AttemptId, Parts>& attempts) {
+  for (const SourceSummary* source : log.other_sources) {
+    for (const AttemptSummary& summary : source->copy.attempts) {
+      // The chosen log may have undone a commit that has points.
+      const bool is_final = summary.commit_lsn != 0 && summary.abort_lsn == 0 &&
+                            summary.commit_points.empty() && log.has_record(summary.commit_lsn);
+      const auto attempt = attempts.find(summary.attempt_id);
+      if (!is_final || attempt == attempts.end() ||
+          std::ranges::count(attempt->second, node_id, &Part::node_id) != 0) {
+        continue;
+      }
+      attempt->second.push_back({node_id, PartState::kCommitted, &summary});
+    }
+  }
+}
+
 std::map<AttemptId, Parts> collect_parts(std::span<const SurvivingLog> logs) {
   std::map<AttemptId, Parts> attempts;
   for (NodeId node_id = 0; node_id < logs.size(); ++node_id) {
@@ -34,6 +52,9 @@ std::map<AttemptId, Parts> collect_parts(std::span<const SurvivingLog> logs) {
       if (state == PartState::kOpen && !survives(summary.vote_lsn)) continue;
       attempts[summary.attempt_id].push_back({node_id, state, &summary});
     }
+  }
+  for (NodeId node_id = 0; node_id < logs.size(); ++node_id) {
+    add_released_commits(node_id, logs[node_id], attempts);
   }
   return attempts;
 }

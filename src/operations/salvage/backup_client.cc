@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "backup/catalog.h"
+#include "base/data_map.h"
 #include "base/durations.h"
 #include "base/errors.h"
 #include "base/read_pointers.h"
@@ -24,6 +25,7 @@ using Clock = std::chrono::steady_clock;
 struct NodeFile {
   TemporaryFile file;
   uint64_t size_bytes = 0;
+  Bytes data_map = Bytes(kDataMapBytes, '\0');
 };
 
 TransactionResult refuse_request() {
@@ -70,8 +72,10 @@ class BackupClient final : public Client {
         const Status status = indirect_validator.validate_item(item, transaction.get_data(item));
         if (!status.ok()) return {status};
       }
-      // The data map is not in a backup.
-      if (item.offset >= *node_bytes) return refuse_request();
+      if (is_data_map_read(item)) {
+        result.reads.push_back(nodes_[item.node_id].data_map.substr(0, item.length));
+        continue;
+      }
       if (item.kind == ItemKind::kWrite && item.mask_length + item.reference_count == 0) continue;
       if (is_modification(item.kind)) return refuse_request();
       std::optional<uint64_t> offset = item.offset;
@@ -105,8 +109,9 @@ class BackupClient final : public Client {
   Status apply_writes(const Minitransaction& transaction) {
     for (const Minitransaction::Item& item : transaction.get_items()) {
       if (item.kind != ItemKind::kWrite) continue;
-      MINITX_RETURN_IF_ERROR(
-          nodes_[item.node_id].file.write_bytes(item.offset, transaction.get_data(item)));
+      NodeFile& node = nodes_[item.node_id];
+      mark_data_range(item.offset, item.offset + item.length, node.data_map);
+      MINITX_RETURN_IF_ERROR(node.file.write_bytes(item.offset, transaction.get_data(item)));
     }
     return {};
   }
@@ -169,15 +174,17 @@ Status write_nonzero_pages(TemporaryFile& file, uint64_t offset, ByteView chunk)
   return {};
 }
 
-Status recover_node(const NodePlan& plan, const std::string& node_directory, TemporaryFile& file,
-                    const ByteCounter& count_bytes) {
+Status recover_node(const NodePlan& plan, const std::string& node_directory, NodeFile& node,
+ const ByteCounter& count_bytes) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, node_directory, OpenMode::kReadOnly));
   MINITX_ASSIGN_OR_RETURN(const auto image, SalvagedImage::load(plan, disk.get()));
   for (uint32_t index = 0; index * image->get_chunk_bytes() < image->get_size(); ++index) {
     if (!image->has_data(index)) continue;
     MINITX_ASSIGN_OR_RETURN(const ByteView chunk, image->read_chunk(index));
-    MINITX_RETURN_IF_ERROR(write_nonzero_pages(file, index * image->get_chunk_bytes(), chunk));
+    const uint64_t offset = index * image->get_chunk_bytes();
+    mark_data_range(offset, offset + chunk.size(), node.data_map);
+    MINITX_RETURN_IF_ERROR(write_nonzero_pages(node.file, offset, chunk));
     count_bytes(chunk.size());
   }
   return {};
@@ -209,7 +216,7 @@ StatusOr<std::unique_ptr<Client>> open_backup(const std::string& backup_director
   MINITX_RETURN_IF_ERROR(run_parallel_jobs(
       nodes.size(), progress, [&](size_t node_id, const ByteCounter& count_bytes) {
         return recover_node(plan.nodes[node_id], get_node_directory(backup_directory, node_id),
-                            nodes[node_id].file, count_bytes);
+                            nodes[node_id], count_bytes);
       }));
   return std::unique_ptr<Client>(std::make_unique<BackupClient>(std::move(nodes)));
 }

@@ -62,19 +62,80 @@ Status check_output_directory(const SalvagePlan& plan, const std::string& direct
                     directory);
 }
 
-Status export_to_directory(const NodePlan& node, const ClusterProcess* source,
-                           const std::string& output_directory, const ByteCounter& count_bytes) {
+// Holds the chunks of a repair whose source is on another host than the source of its node.
+std::string get_repair_directory(const std::string& output_directory, NodeId node_id,
+                                 size_t repair_index) {
+  return fmt::format("{}/repair-{}-{}", output_directory, node_id, repair_index);
+}
+
+// Adds the directory from which the image reads to `disks`.
+StatusOr<std::unique_ptr<SalvagedImage>> load_repair_image(
+    const NodePlan& node, size_t repair_index, std::span<const ClusterProcess> processes,
+    const std::string& output_directory, EventLoop& loop,
+    std::vector<std::unique_ptr<Disk>>& disks) {
+  const NodePlan plan = make_repair_plan(node, node.repairs[repair_index]);
+  if (const ClusterProcess* source = find_process(processes, plan.source_address)) {
+    MINITX_ASSIGN_OR_RETURN(disks.emplace_back(),
+                            open_disk(loop, source->data_directory, OpenMode::kReadOnly));
+    return SalvagedImage::load(plan, disks.back().get());
+  }
+  StatusOr<std::unique_ptr<Disk>> disk = open_disk(
+      loop, get_repair_directory(output_directory, node.node_id, repair_index), OpenMode::kReadOnly);
+  auto image = disk.ok() ? load_exported_image(plan, *disks.emplace_back(*std::move(disk)))
+                         : disk.status();
+  if (image.ok()) return image;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "node {} needs chunks of the replica {}: {}; run the export on its host, copy "
+                    "that directory here, and repeat this export",
+                    node.node_id, plan.source_address, image.status().message());
+}
+
+struct ExportJob {
+  NodePlan plan;
+  std::string directory;
+};
+
+Status run_export_job(const ExportJob& job, std::span<const ClusterProcess> processes,
+                      const std::string& output_directory, const ByteCounter& count_bytes) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   std::unique_ptr<Disk> source_disk;
-  if (source != nullptr) {
+  if (const ClusterProcess* source = find_process(processes, job.plan.source_address)) {
     MINITX_ASSIGN_OR_RETURN(source_disk,
                             open_disk(*loop, source->data_directory, OpenMode::kReadOnly));
   }
+  std::vector<std::unique_ptr<Disk>> repair_disks;
+  SalvagedImage::RepairImages repair_images;
+  for (size_t index = 0; index < job.plan.repairs.size(); ++index) {
+    MINITX_ASSIGN_OR_RETURN(
+        repair_images.emplace_back(),
+        load_repair_image(job.plan, index, processes, output_directory, *loop, repair_disks));
+  }
   MINITX_ASSIGN_OR_RETURN(const auto output,
-                          open_disk(*loop, get_node_directory(output_directory, node.node_id),
-                                    OpenMode::kCreateIfMissing));
-  return export_node(node, source_disk.get(), *output, *loop, make_wait_function(*loop),
-                     count_bytes);
+                          open_disk(*loop, job.directory, OpenMode::kCreateIfMissing));
+  return export_node(job.plan, source_disk.get(), *output, *loop, make_wait_function(*loop),
+                     count_bytes, std::move(repair_images));
+}
+
+// Returns the repairs that `processes` contribute to the nodes of other hosts.
+std::vector<ExportJob> list_repair_jobs(const SalvagePlan& plan,
+                                        std::span<const ClusterProcess> processes,
+                                        const std::string& output_directory) {
+  std::vector<ExportJob> jobs;
+  for (const NodePlan& node : plan.nodes) {
+    if (find_process(processes, node.source_address) != nullptr) continue;
+    for (size_t index = 0; index < node.repairs.size(); ++index) {
+      if (find_process(processes, node.repairs[index].source_address) == nullptr) continue;
+      jobs.push_back({make_repair_plan(node, node.repairs[index]),
+                      get_repair_directory(output_directory, node.node_id, index)});
+    }
+  }
+  return jobs;
+}
+
+bool is_job_finished(const ExportJob& job) {
+  const auto is_exported = read_directory(
+      job.directory, [&](Disk& disk) { return StatusOr<bool>(is_node_exported(job.plan, disk)); });
+  return is_exported.ok() && *is_exported;
 }
 
 }  // namespace
@@ -116,29 +177,33 @@ Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProces
   MINITX_RETURN_IF_ERROR(check_outside_sources(output_directory, processes));
   MINITX_RETURN_IF_ERROR(check_output_directory(plan, output_directory));
   MINITX_RETURN_IF_ERROR(check_sources_unchanged(plan, processes));
-  std::vector<const NodePlan*> nodes;
-  std::vector<SpaceDemand> demands;
+  std::vector<ExportJob> repair_jobs = list_repair_jobs(plan, processes, output_directory);
+  std::erase_if(repair_jobs, is_job_finished);
+  std::vector<ExportJob> node_jobs;
   for (const NodePlan* node : list_local_nodes(plan, processes)) {
-    const std::string directory = get_node_directory(output_directory, node->node_id);
-    const auto is_exported = read_directory(
-        directory, [&](Disk& disk) { return StatusOr<bool>(is_node_exported(*node, disk)); });
-    if (is_exported.ok() && *is_exported) {
+    ExportJob job{*node, get_node_directory(output_directory, node->node_id)};
+    if (is_job_finished(job)) {
       progress.count_job();
     } else {
-      nodes.push_back(node);
-      demands.push_back({directory, node->export_bytes});
+      node_jobs.push_back(std::move(job));
     }
+  }
+  std::vector<SpaceDemand> demands;
+  for (const auto* jobs : {&repair_jobs, &node_jobs}) {
+    for (const ExportJob& job : *jobs) demands.push_back({job.directory, job.plan.export_bytes});
   }
   MINITX_RETURN_IF_ERROR(check_free_space(demands));
   MINITX_RETURN_IF_ERROR(create_directory(output_directory));
   MINITX_RETURN_IF_ERROR(
       replace_file(output_directory + "/" + get_report_name(plan), format_json_report(plan)));
+  // The repairs come first, so two hosts that need each other's do not both fail again.
+  MINITX_RETURN_IF_ERROR(run_parallel_jobs(repair_jobs.size(), [&](size_t index) {
+    return run_export_job(repair_jobs[index], processes, output_directory, nullptr);
+  }));
   const auto run_export = [&](size_t index, const ByteCounter& count_bytes) {
-    const NodePlan& node = *nodes[index];
-    return export_to_directory(node, find_process(processes, node.source_address), output_directory,
-                               count_bytes);
+    return run_export_job(node_jobs[index], processes, output_directory, count_bytes);
   };
-  MINITX_RETURN_IF_ERROR(run_parallel_jobs(nodes.size(), progress, run_export));
+  MINITX_RETURN_IF_ERROR(run_parallel_jobs(node_jobs.size(), progress, run_export));
   return save_catalog(make_catalog(plan), output_directory);
 }
 

@@ -4,7 +4,6 @@
 
 #include "backup/discarding_image.h"
 #include "base/errors.h"
-#include "salvage/salvaged_image.h"
 #include "storage/run_writer.h"
 
 namespace minitx {
@@ -142,9 +141,21 @@ bool is_node_exported(const NodePlan& plan, Disk& output) {
   return copy.ok() && copy->get_last_lsn() == compute_exported_lsn(plan);
 }
 
+StatusOr<std::unique_ptr<SalvagedImage>> load_exported_image(const NodePlan& plan, Disk& output) {
+  if (!is_node_exported(plan, output)) {
+    return make_error(StatusCode::kNotFound, "directory={} is no finished export of this plan",
+                      output.get_directory());
+  }
+  MINITX_ASSIGN_OR_RETURN(const StoredCopy copy,
+                          StoredCopy::open(output, plan.cluster_id, plan.node_id));
+  return SalvagedImage::load({plan.cluster_id, plan.node_id, plan.size_bytes, plan.source_address,
+                              copy.compute_fingerprint(), copy.get_last_lsn()},
+                             &output);
+}
+
 Status export_node(const NodePlan& plan, Disk* source, Disk& output, Scheduler& scheduler,
-                   const WaitFunction& wait_until, const ByteCounter& count_bytes) {
-  MINITX_ASSIGN_OR_RETURN(auto image, SalvagedImage::load(plan, source));
+                   const WaitFunction& wait_until, const ByteCounter& count_bytes, SalvagedImage::RepairImages repair_images) {
+  MINITX_ASSIGN_OR_RETURN(auto image, SalvagedImage::load(plan, source, std::move(repair_images)));
   Manifest manifest = make_empty_manifest(plan, *image);
   BlockingWriter writer(scheduler, output, wait_until, count_bytes);
   MINITX_RETURN_IF_ERROR(writer.remove_files());

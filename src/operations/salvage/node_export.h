@@ -4,7 +4,7 @@
 
 #include "backup/blocking_writer.h"
 #include "backup/catalog.h"
-#include "salvage/plan.h"
+#include "salvage/salvaged_image.h"
 
 namespace minitx {
 
@@ -13,9 +13,14 @@ Catalog make_catalog(const SalvagePlan& plan);
 // Returns whether `output` holds the finished export of `plan`.
 bool is_node_exported(const NodePlan& plan, Disk& output);
 
-// Replaces the files of `output`. See SalvagedImage::load for `source`. `wait_until` runs
+// Returns the image that export_node has written to `output`, which must outlive it. Fails with
+// kNotFound unless is_node_exported.
+StatusOr<std::unique_ptr<SalvagedImage>> load_exported_image(const NodePlan& plan, Disk& output);
+
+// Replaces the files of `output`. See SalvagedImage::load for `source` and `repair_images`. `wait_until` runs
 // `scheduler`, on which both disks complete. `count_bytes` gets the size of each write.
 Status export_node(const NodePlan& plan, Disk* source, Disk& output, Scheduler& scheduler,
-                   const WaitFunction& wait_until, const ByteCounter& count_bytes = nullptr);
+                   const WaitFunction& wait_until, const ByteCounter& count_bytes = nullptr,
+SalvagedImage::RepairImages repair_images = {});
 
 }  // namespace minitx

@@ -37,6 +37,15 @@ struct CommittedVote {
   MINITX_FIELDS(attempt_id, votes)
 };
 
+// Replaces `ranges` of a damaged checkpoint by the bytes that another replica has at `last_lsn`.
+struct ChunkRepair {
+  std::string source_address;
+  uint64_t source_fingerprint = 0;
+  Lsn last_lsn = 0;
+  std::vector<NodeRange> ranges;
+  MINITX_FIELDS(source_address, source_fingerprint, last_lsn, ranges)
+};
+
 struct NodePlan {
   ClusterId cluster_id = 0;
   NodeId node_id = 0;
@@ -54,11 +63,17 @@ struct NodePlan {
   // The reasons why the node may lack a persisted record.
   std::vector<std::string> problems;
   uint64_t export_bytes = 0;
+  std::vector<ChunkRepair> repairs;
+  // If not empty, the export omits the chunks outside these ranges.
+  std::vector<NodeRange> selected_ranges;
   MINITX_FIELDS(cluster_id, node_id, size_bytes, source_address, source_fingerprint, last_lsn,
-                undone_commit_lsns, committed_votes, damaged_ranges, problems, export_bytes)
+                undone_commit_lsns, committed_votes, damaged_ranges, problems, export_bytes, repairs, selected_ranges)
 
   bool is_complete() const { return problems.empty(); }
 };
+
+// Returns the plan of the bytes that the source of `repair` contributes to `node`.
+NodePlan make_repair_plan(const NodePlan& node, const ChunkRepair& repair);
 
 enum class AttemptDoubt : uint8_t {
   // No surviving record has the outcome. The client may have seen a commit or an abort.

@@ -73,6 +73,10 @@ std::string format_text_report(const SalvagePlan& plan) {
   }
   size_t incomplete_count = 0;
   for (const NodePlan& node : plan.nodes) {
+    for (const ChunkRepair& repair : node.repairs) {
+      text += escape_text(fmt::format("node {} gets its damaged chunks from {}", node.node_id,
+                                      repair.source_address)) + "\n";
+    }
     if (node.is_complete()) continue;
     ++incomplete_count;
     text += fmt::format("node {} is incomplete: source={}\n", node.node_id,
@@ -93,6 +97,11 @@ std::string format_json_report(const SalvagePlan& plan) {
                  {"sources", Json::array()},
                  {"destroyed_hosts", list_hosts(plan.destroyed_addresses)}};
   for (const NodePlan& node : plan.nodes) {
+    Json repairs = Json::array();
+    for (const ChunkRepair& repair : node.repairs) {
+      repairs.push_back(
+          {{"source", repair.source_address}, {"ranges", convert_ranges(repair.ranges)}});
+    }
     report["nodes"].push_back(
         {{"node_id", node.node_id},
          {"is_complete", node.is_complete()},
@@ -101,7 +110,8 @@ std::string format_json_report(const SalvagePlan& plan) {
          {"undone_commit_count", node.undone_commit_lsns.size()},
          {"committed_vote_count", node.committed_votes.size()},
          {"problems", node.problems},
-         {"damaged_ranges", convert_ranges(node.damaged_ranges)}});
+         {"damaged_ranges", convert_ranges(node.damaged_ranges)},
+{"repairs", repairs}});
   }
   for (const AttemptReport& attempt : plan.attempts) {
     report["attempts"].push_back(

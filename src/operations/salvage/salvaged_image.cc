@@ -14,14 +14,26 @@ Status make_mismatch_error(const NodePlan& plan) {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<SalvagedImage>> SalvagedImage::load(const NodePlan& plan, Disk* source) {
-  std::unique_ptr<SalvagedImage> image(new SalvagedImage(plan));
+StatusOr<std::unique_ptr<SalvagedImage>> SalvagedImage::load(const NodePlan& plan, Disk* source, RepairImages repair_images) {
+  MINITX_CHECK(repair_images.size() == plan.repairs.size(), "image_count={} repair_count={}",
+               repair_images.size(), plan.repairs.size());
+  std::unique_ptr<SalvagedImage> image(new SalvagedImage(plan, std::move(repair_images)));
   if (plan.source_address.empty()) return image;
   MINITX_ASSIGN_OR_RETURN(image->copy_, StoredCopy::open(*source, plan.cluster_id, plan.node_id));
   MINITX_RETURN_IF_ERROR(image->copy_->check_fingerprint(plan.source_fingerprint));
   image->chunk_bytes_ = image->copy_->get_manifest().chunk_bytes;
   MINITX_RETURN_IF_ERROR(image->apply_plan(plan));
   return image;
+}
+
+StatusOr<SalvagedImage::RepairImages> SalvagedImage::load_repairs(const NodePlan& plan,
+                                                                  DiskFinder find_disk) {
+  RepairImages images;
+  for (const ChunkRepair& repair : plan.repairs) {
+    MINITX_ASSIGN_OR_RETURN(images.emplace_back(),
+                            load(make_repair_plan(plan, repair), find_disk(repair.source_address)));
+  }
+  return images;
 }
 
 Status SalvagedImage::apply_plan(const NodePlan& plan) {
@@ -48,7 +60,33 @@ Status SalvagedImage::apply_plan(const NodePlan& plan) {
   return modify_error_;
 }
 
+std::vector<NodeRange> SalvagedImage::clip_ranges(std::span<const NodeRange> ranges,
+                                                  uint32_t chunk_index) const {
+  const uint64_t chunk_offset = chunk_index * chunk_bytes_;
+  std::vector<NodeRange> parts;
+  for (const NodeRange& range : ranges) {
+    const uint64_t offset = std::max(range.offset, chunk_offset);
+    const uint64_t end = std::min(range.get_end(), chunk_offset + chunk_bytes_);
+    if (offset < end) parts.push_back({range.node_id, offset, end - offset});
+  }
+  return parts;
+}
+
+StatusOr<bool> SalvagedImage::apply_repairs(uint32_t chunk_index) {
+  bool has_repair = false;
+  for (size_t index = 0; index < repairs_.size(); ++index) {
+    for (const NodeRange& range : clip_ranges(repairs_[index].ranges, chunk_index)) {
+      MINITX_ASSIGN_OR_RETURN(const Bytes data,
+                              repair_images_[index]->read_range(range.offset, range.length));
+      cached_chunk_.replace(range.offset % chunk_bytes_, data.size(), data);
+      has_repair = true;
+    }
+  }
+  return has_repair;
+}
+
 bool SalvagedImage::has_data(uint32_t chunk_index) const {
+  if (!selected_ranges_.empty() && clip_ranges(selected_ranges_, chunk_index).empty()) return false;
   return !find_extents(chunk_index).empty() || writes_.get_uncopied_bytes(chunk_index) > 0;
 }
 
@@ -61,10 +99,8 @@ StatusOr<ByteView> SalvagedImage::read_chunk(uint32_t chunk_index, ByteView cont
   cached_chunk_index_.reset();
   cached_chunk_.assign(chunk_bytes_, '\0');
   Status damage = copy_ ? copy_->apply_extents(chunk_index, contents, cached_chunk_) : Status();
-  const auto contains_chunk = [&](const NodeRange& range) {
-    return chunk_index * chunk_bytes_ - range.offset < range.length;
-  };
-  if (!damage.ok() && std::ranges::none_of(damaged_ranges_, contains_chunk)) return damage;
+  MINITX_ASSIGN_OR_RETURN(const bool has_repair, apply_repairs(chunk_index));
+  if (!damage.ok() && !has_repair && clip_ranges(damaged_ranges_, chunk_index).empty()) return damage;
   writes_.visit_writes(chunk_index, [&](uint32_t offset, ByteView data) {
     data.copy(cached_chunk_.data() + offset, data.size());
   });

@@ -10,13 +10,20 @@ namespace minitx {
 
 class SalvagedImage final : private Image {
  public:
+  using RepairImages = std::vector<std::unique_ptr<SalvagedImage>>;
+  using DiskFinder = absl::FunctionRef<Disk*(const std::string& address)>;
+
   // `source` is the directory of plan.source_address, or null if there is none. It must outlive the
   // image. Fails with kFailedPrecondition if its log has changed since the summary.
-  static StatusOr<std::unique_ptr<SalvagedImage>> load(const NodePlan& plan, Disk* source);
+  // `repair_images` has the image of make_repair_plan for each of plan.repairs.
+  static StatusOr<std::unique_ptr<SalvagedImage>> load(const NodePlan& plan, Disk* source,
+                                                       RepairImages repair_images = {});
+  // Returns those images if `find_disk` has the directories of all their sources.
+  static StatusOr<RepairImages> load_repairs(const NodePlan& plan, DiskFinder find_disk);
 
   uint64_t get_size() const override { return size_bytes_; }
   uint64_t get_chunk_bytes() const { return chunk_bytes_; }
-  // Returns false only if every byte of the chunk is zero.
+  // Returns false only if every byte of the chunk is zero, or if the plan omits the chunk.
   bool has_data(uint32_t chunk_index) const;
   // These functions let the caller read ahead for read_chunk. The file may be null.
   std::span<const Extent> find_extents(uint32_t chunk_index) const;
@@ -28,8 +35,10 @@ class SalvagedImage final : private Image {
   StatusOr<Bytes> read_range(uint64_t offset, uint64_t length);
 
  private:
-  explicit SalvagedImage(const NodePlan& plan)
-      : size_bytes_(plan.size_bytes), damaged_ranges_(plan.damaged_ranges) {}
+  SalvagedImage(const NodePlan& plan, RepairImages repair_images)
+      : size_bytes_(plan.size_bytes), damaged_ranges_(plan.damaged_ranges),
+        selected_ranges_(plan.selected_ranges), repairs_(plan.repairs),
+        repair_images_(std::move(repair_images)) {}
 
   void grow(uint64_t size) override { size_bytes_ = std::max(size_bytes_, size); }
   bool load_range(uint64_t, uint64_t) override { return true; }
@@ -41,10 +50,17 @@ class SalvagedImage final : private Image {
 
   Status apply_plan(const NodePlan& plan);
   void store_modified_range();
+  // Returns the parts of `ranges` that are in the chunk.
+  std::vector<NodeRange> clip_ranges(std::span<const NodeRange> ranges, uint32_t chunk_index) const;
+  // Copies the repaired ranges into cached_chunk_, and returns whether it has any.
+  StatusOr<bool> apply_repairs(uint32_t chunk_index);
 
   uint64_t size_bytes_;
   uint64_t chunk_bytes_ = kMaxChunkBytes;
   const std::vector<NodeRange> damaged_ranges_;
+  const std::vector<NodeRange> selected_ranges_;
+  const std::vector<ChunkRepair> repairs_;
+  const RepairImages repair_images_;
   std::optional<StoredCopy> copy_;
   DeferredWrites writes_;
   // The latest result of read_chunk, which write keeps current.

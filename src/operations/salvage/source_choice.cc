@@ -10,6 +10,7 @@
 #include "manager/old_disk_detector.h"
 #include "protocol/data_loss.h"
 #include "replica/fork_detector.h"
+#include "salvage/chunk_repair.h"
 #include "storage/log_index.h"
 
 namespace minitx {
@@ -21,7 +22,7 @@ bool has_fuzzy_image(const SurvivingLog& log) {
 }
 
 bool has_valid_image(const SurvivingLog& log) {
-  return log.source->copy.damaged_ranges.empty() && !has_fuzzy_image(log);
+  return log.damaged_ranges.empty() && !has_fuzzy_image(log);
 }
 
 ForkDetector load_fork_detector(const SourceSummary& source) {
@@ -86,6 +87,15 @@ class SourceChooser {
         log.persisted_lsn = std::max(log.persisted_lsn, log.find_record_up_to(lsn));
       }
     }
+    for (SurvivingLog& log : logs_) {
+      std::vector<const SurvivingLog*> other_logs;
+      for (const SurvivingLog& other : logs_) {
+        if (&other == &log || have_diverged_logs(log, other)) continue;
+        other_logs.push_back(&other);
+        log.other_sources.push_back(other.source);
+      }
+      plan_chunk_repairs(other_logs, log);
+    }
   }
 
   StatusOr<SourceChoice> make_choice() const {
@@ -104,7 +114,10 @@ class SourceChooser {
     if (const auto chosen = std::ranges::find_if(logs_, is_chosen); chosen != logs_.end()) {
       return SourceChoice{*chosen, list_problems(*chosen)};
     }
-    const SurvivingLog& best = find_best_log();
+    // A repair can need another transfer between hosts, so a complete copy without one comes first.
+    const SurvivingLog& intact = find_best_log(/*counts_repairs=*/false);
+    const SurvivingLog& best =
+        list_problems(intact).empty() ? intact : find_best_log(/*counts_repairs=*/true);
     SourceChoice choice{best, list_problems(best)};
     for (const SurvivingLog& other : logs_) {
       const bool has_more_records = other.get_last_lsn() > best.get_last_lsn() &&
@@ -183,15 +196,18 @@ class SourceChooser {
   }
 
   // Ties go to the node's first replica, which spreads the exports over the hosts.
-  const SurvivingLog& find_best_log() const {
+  const SurvivingLog& find_best_log(bool counts_repairs) const {
+    const auto is_valid = [&](const SurvivingLog& log) {
+      return has_valid_image(log) && (counts_repairs || log.repairs.empty());
+    };
     const SurvivingLog* best = &*std::ranges::max_element(logs_, {}, [&](const SurvivingLog& log) {
       return std::tuple(
-          has_valid_image(log), log.get_last_lsn(), log.source->problem.empty(),
+          is_valid(log), log.get_last_lsn(), log.repairs.empty(), log.source->problem.empty(),
           kMaxReplicaCount - node_.find_replica_index(*log.source).value_or(kMaxReplicaCount));
     });
     // An election among old disks can have started a higher ballot that has no data.
     for (const SurvivingLog& log : logs_) {
-      if (has_valid_image(log) && has_other_history(log, *best) && has_all_data_of(log, *best)) {
+      if (is_valid(log) && has_other_history(log, *best) && has_all_data_of(log, *best)) {
         best = &log;
       }
     }
@@ -255,7 +271,7 @@ class SourceChooser {
                                      failure_log_.get_reused_ballot(node_id_)));
     }
     for (const SurvivingLog& other : logs_) {
-      const bool is_better = has_valid_image(other) && !has_all_data_of(chosen, other) &&
+      const bool is_better = has_valid_image(other) && other.repairs.empty() && !has_all_data_of(chosen, other) &&
                              other.get_last_lsn() > chosen.get_last_lsn();
       if (!is_better && !has_other_history(other, chosen)) continue;
       problems.push_back("records are omitted that are in the copy " + describe_log(other));
@@ -265,7 +281,7 @@ class SourceChooser {
           "the checkpoint may hold parts of later updates: last_lsn={:#x} consistent_lsn={:#x}",
           chosen.get_last_lsn(), chosen.source->copy.consistent_lsn));
     }
-    if (!chosen.source->copy.damaged_ranges.empty()) {
+    if (!chosen.damaged_ranges.empty()) {
       problems.emplace_back("the checkpoint is damaged, so some ranges hold zeros or old bytes");
     }
     if (!problems.empty()) add_failure_entry_doubts(chosen, problems);

@@ -13,6 +13,11 @@ struct SurvivingLog {
   std::vector<Lsn> ballot_ends;
   // The last record that some source has seen as persisted.
   Lsn persisted_lsn = 0;
+  // The node's other copies that have not diverged from this log.
+  std::vector<const SourceSummary*> other_sources;
+  // See NodePlan.
+  std::vector<ChunkRepair> repairs;
+  std::vector<NodeRange> damaged_ranges;
 
   Lsn get_last_lsn() const { return ballot_ends.empty() ? 0 : ballot_ends.back(); }
   // Returns the last record up to `lsn` in the ballot of `lsn`, or 0.

@@ -29,12 +29,14 @@ uint64_t estimate_export_bytes(const Manifest& manifest, const DiscardingImage& 
   return data_bytes + data_bytes / kExportOverheadDivisor + new_chunk_count * kDiskBlockBytes;
 }
 
-std::vector<NodeRange> find_damaged_ranges(const StoredCopy& copy, NodeId node_id) {
+StatusOr<std::vector<NodeRange>> find_damaged_ranges(const StoredCopy& copy, NodeId node_id) {
   const Manifest& manifest = copy.get_manifest();
   std::vector<NodeRange> ranges;
   Bytes buffer(manifest.chunk_bytes, '\0');
   for (const ChunkRecord& chunk : manifest.chunks) {
-    if (copy.apply_extents(chunk.chunk_index, {}, buffer).ok()) continue;
+    const Status status = copy.apply_extents(chunk.chunk_index, {}, buffer);
+    if (status.ok()) continue;
+    if (status.code() != StatusCode::kCorruption) return status;
     const uint64_t offset = chunk.chunk_index * manifest.chunk_bytes;
     if (ranges.empty() || ranges.back().offset + ranges.back().length != offset) {
       ranges.push_back({node_id, offset});
@@ -89,8 +91,11 @@ StatusOr<SourceSummary> summarize_replica(const ClusterProcess& process, Disk& d
       .export_bytes = estimate_export_bytes(manifest, image),
       .attempts = tracker.take_attempts(),
       .unlisted_lsn = std::max(tracker.get_dropped_lsn(), manifest.anchor.checkpoint_lsn),
-      .local_commits = tracker.take_local_commits()};
-  if (options.verifies_checkpoint) summary.copy.damaged_ranges = find_damaged_ranges(copy, node_id);
+      .local_commits = tracker.take_local_commits(),
+.checkpoint_lsn = manifest.anchor.checkpoint_lsn};
+  if (options.verifies_checkpoint) {
+MINITX_ASSIGN_OR_RETURN(summary.copy.damaged_ranges, find_damaged_ranges(copy, node_id));
+}
   StoreEvidence& evidence = summary.evidence;
   evidence.failure_entries = copy_entries_after(state.get_failure_log(), 0);
   evidence.known_lsns.push_back({node_id, copy.get_persisted_lsn()});

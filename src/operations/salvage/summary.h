@@ -16,6 +16,8 @@ struct NodeRange {
   uint64_t length = 0;
   bool operator==(const NodeRange&) const = default;
   MINITX_FIELDS(node_id, offset, length)
+
+  uint64_t get_end() const { return offset + length; }
 };
 
 // The records that one log has of an update with several participants, or of a commit that depends
@@ -70,8 +72,9 @@ struct CopySummary {
   // The encoding of each LocalCommit after the copy's own persisted LSN. They are many, and the
   // plan decodes only those of an incomplete node.
   Bytes local_commits;
+  Lsn checkpoint_lsn = 0;
   MINITX_FIELDS(fingerprint, has_other_address, ballot_ends, consistent_lsn, terms, digest_state,
-                image_bytes, export_bytes, damaged_ranges, attempts, unlisted_lsn, local_commits)
+                image_bytes, export_bytes, damaged_ranges, attempts, unlisted_lsn, local_commits, checkpoint_lsn)
 
   Lsn get_last_lsn() const { return ballot_ends.empty() ? 0 : ballot_ends.back(); }
 };

@@ -15,7 +15,7 @@ Status check_restored_backup(ClusterId cluster_id, uint64_t backup_id, const Sta
   if (backup_id == 0) return {};
   for (const uint64_t expected_id : list_recorded_ids(cluster_id, keeper)) {
     if (expected_id == backup_id) continue;
-    return make_error(StatusCode::kFailedPrecondition,
+    return make_error(StatusCode::kInvalidArgument,
                       "other replicas were restored from another backup: backup_id={:016x} "
                       "expected_backup_id={:016x}; create a new cluster with `minitx init "
                       "--for-restore`, and restore one backup on every host",

@@ -36,6 +36,23 @@ Membership append_proven_nodes(const ClusterState& state,
   return membership;
 }
 
+// A replica that has caught up from another one has no `restore-source`, so only its marker names
+// its backup. Such a replica may be serving, so the refusal does not make it exit.
+Status check_same_backup(std::span<const FailureEntry> new_entries, const FailureLog& failure_log) {
+  for (const FailureEntry& marker : new_entries) {
+    if (!is_restore_marker(marker)) continue;
+    const std::string prefix = marker.primary_address.substr(0, marker.primary_address.rfind('-'));
+    for (const FailureEntry& entry : failure_log.get_entries_after(0)) {
+      if (!entry.primary_address.starts_with(prefix) || entry.end_lsn == marker.end_lsn) continue;
+      return make_error(StatusCode::kFailedPrecondition,
+                        "other replicas were restored from another backup: backup_id={:016x} "
+                        "expected_backup_id={:016x}",
+                        marker.end_lsn, entry.end_lsn);
+    }
+  }
+  return {};
+}
+
 // Another marker alone proves nothing: a manager that has lost its state appends a second one.
 Status check_same_restore(std::span<const FailureEntry> new_entries,
                           const FailureLog& failure_log) {
@@ -44,7 +61,7 @@ Status check_same_restore(std::span<const FailureEntry> new_entries,
   for (const FailureEntry& entry : new_entries) {
     merged_log.append_entry(entry);
     if (!merged_log.is_ballot_reused(entry.node_id, entry.ballot)) continue;
-    return make_error(StatusCode::kFailedPrecondition,
+    return make_error(StatusCode::kInvalidArgument,
                       "the data directory has served after another restore of the backup; empty "
                       "it, or repeat the restore on every host: node_id={} reused_ballot={}",
                       entry.node_id, entry.ballot);
@@ -59,6 +76,7 @@ Status adopt_failure_entries(const FailureEntries& message, StateKeeper& keeper)
       const std::vector<FailureEntry> entries,
       keeper.get_state().failure_log.find_missing_entries(message.start_epoch, message.entries));
   if (entries.empty()) return {};
+  MINITX_RETURN_IF_ERROR(check_same_backup(entries, keeper.get_state().failure_log));
   MINITX_RETURN_IF_ERROR(check_same_restore(entries, keeper.get_state().failure_log));
   spdlog::warn("the manager adopts failure entries from a replica: entry_count={}", entries.size());
   ClusterState& state = keeper.modify_state();

@@ -49,8 +49,10 @@ StatusOr<SalvageResult> salvage_machines(SimulatedWorld& world, const ClusterCon
   for (const NodePlan& node : result.plan.nodes) {
     SimulatedDisk output(world, get_node_directory("/backup", node.node_id));
     const std::unique_ptr<Disk> mount = output.mount(process);
-    MINITX_RETURN_IF_ERROR(
-        export_node(node, mounts[node.source_address].get(), *mount, process, wait_until));
+    const auto find_disk = [&](const std::string& address) { return mounts[address].get(); };
+    MINITX_ASSIGN_OR_RETURN(auto repairs, SalvagedImage::load_repairs(node, find_disk));
+    MINITX_RETURN_IF_ERROR(export_node(node, find_disk(node.source_address), *mount, process,
+                                       wait_until, nullptr, std::move(repairs)));
     MINITX_ASSIGN_OR_RETURN(result.images.emplace_back(),
                             read_exported_image(make_catalog(result.plan), node.node_id, *mount));
     result.directories.push_back(output.take_snapshot());

@@ -95,6 +95,12 @@ std::string describe_plan(const Sources& sources) {
       add_fact(fmt::format("from {} to {}.{}", node.source_address[0],
                            get_lsn_ballot(node.last_lsn), get_lsn_index(node.last_lsn)));
     }
+    for (const ChunkRepair& repair : node.repairs) {
+      for (const NodeRange& range : repair.ranges) {
+        add_fact(fmt::format("repairs {}+{} from {} at {}", range.offset, range.length,
+                             repair.source_address[0], get_lsn_index(repair.last_lsn)));
+      }
+    }
     if (!node.is_complete()) add_fact("incomplete");
     for (const Lsn lsn : node.undone_commit_lsns)
       add_fact(fmt::format("undoes {}", get_lsn_index(lsn)));
@@ -148,6 +154,8 @@ void add_second_history(Sources& sources) {
 void damage_longest_copy(Sources& sources) {
   sources.get_copy(0, 2).ballot_ends = {make_first_lsn(105)};
   sources.get_copy(0, 2).damaged_ranges = {{0, 0, 4096}};
+  // No other log reaches the checkpoint, so none can repair it.
+  sources.get_copy(0, 2).checkpoint_lsn = make_first_lsn(101);
 }
 
 TEST(SalvagePlanTest, ChoosesTheSourceOfEachNode) {
@@ -272,6 +280,62 @@ TEST(SalvagePlanTest, CallsANodeCompleteOnlyOnTheEvidenceOfARestart) {
          sources.get_manager_evidence().memberships = {membership};
          sources.choices.destroyed_addresses = {"d:1"};
        }},
+  });
+}
+
+void damage_every_copy(Sources& sources) {
+  sources.get_copy(0, 0).damaged_ranges = {{0, 0, 30}, {0, 40, 10}};
+  sources.get_copy(0, 1).damaged_ranges = {{0, 10, 10}, {0, 25, 20}};
+  sources.get_copy(0, 2).damaged_ranges = {{0, 0, 10}};
+}
+
+TEST(SalvagePlanTest, RepairsChunksOnlyFromACommonState) {
+  const std::string first_repairs =
+      "0 repairs 0+10 from b at 100; 0 repairs 20+5 from b at 100; 0 repairs 45+5 from b at 100; ";
+  const auto change_third_copy = [](const std::function<void(CopySummary&)>& change_copy) {
+    return [=](Sources& sources) {
+      damage_every_copy(sources);
+      sources.choices.chosen_addresses = {"a:1"};
+      sources.get_copy(0).checkpoint_lsn = make_first_lsn(50);
+      sources.get_copy(0).terms = {{1, 11}};
+      change_copy(sources.get_copy(0, 2));
+    };
+  };
+  check_cases({
+      {"equal logs",
+       first_repairs + "0 repairs 10+10 from c at 100; 0 repairs 25+5 from c at 100; 0 repairs 40+5 from c at 100",
+       damage_every_copy},
+      {"log that reaches the checkpoint",
+       first_repairs + "0 repairs 10+10 from c at 50; 0 repairs 25+5 from c at 50; 0 repairs 40+5 from c at 50",
+       change_third_copy([](CopySummary& copy) { copy.ballot_ends = {make_first_lsn(50)}; })},
+      {"log that ends before the checkpoint", first_repairs + "0 incomplete",
+       change_third_copy([](CopySummary& copy) { copy.ballot_ends = {make_first_lsn(49)}; })},
+      {"checkpoint with later writes", first_repairs + "0 incomplete",
+       change_third_copy([](CopySummary& copy) { copy.consistent_lsn = make_first_lsn(101); })},
+      {"other history", first_repairs + "0 incomplete",
+       change_third_copy([](CopySummary& copy) { copy.terms = {{1, 12}}; })},
+      {"longest log beside one shorter log", "0 from c to 1.105; 0 repairs 0+4096 from a at 100",
+       [](Sources& sources) {
+         damage_longest_copy(sources);
+         sources.get_copy(0, 2).checkpoint_lsn = make_first_lsn(100);
+         sources.get_copy(0, 1) = {};
+       }},
+  });
+}
+
+TEST(SalvagePlanTest, CommitOnAnUnchosenCopyDecidesAVote) {
+  const auto move_commit_to_second_copy = [](const DependencyVector& commit_points) {
+    return [=](Sources& sources) {
+      sources.keep_only_first_copy(1);
+      sources.add_vote(1);
+      sources.add_commit(90).commit_points = commit_points;
+      std::swap(sources.get_copy(0, 0).attempts, sources.get_copy(0, 1).attempts);
+    };
+  };
+  check_cases({
+      {"durable commit", "1 incomplete; 1 commits", move_commit_to_second_copy({})},
+      {"commit that the chosen log may have undone", "1 incomplete; undecided omitted [0]",
+       move_commit_to_second_copy({{2, make_first_lsn(90)}})},
   });
 }
 
