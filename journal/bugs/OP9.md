@@ -11,8 +11,9 @@ Nothing in a restored directory named its backup.
 
 `restore` stores a hash of `backup.json` in each directory, and a replica sends it when it registers. The manager
 records the first such hash as a marker in the failure log, and refuses a replica with another before it adopts anything
-from it. That replica exits; without the manager it could neither follow a primary nor serve. If a manager that has lost
-its state records a second hash, the logs merge and every restored replica is refused at its next registration.
+from it. That replica exits; without the manager it could neither follow a primary nor serve. A manager that has lost
+its state can record a second hash. It then refuses every replica whose file or marker has the first, so the logs do not merge.
+Empty the replica of the other backup and that manager.
 
 A backup id in `cluster.toml` would refuse earlier, but `init --for-restore` would then need the backup, which changes
 the documented procedure.

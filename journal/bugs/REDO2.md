@@ -6,8 +6,8 @@
 
 **Cause.** A fuzzy checkpoint needs the records up to its `consistent_lsn`. The copy continued with the new ballot, whose LSNs are larger, and passed the numeric checks.
 
-**Fix.** The copy of the node restarts if the log skips that LSN. `inspect` and `restore` still accept such a backup of an earlier release.
+**Fix.** The copy of the node restarts if the log skips that LSN. `inspect` and `restore` refuse such a backup of an earlier release, and `salvage --from` reports the node as incomplete.
 
 **Cost.** One more copy of that node.
 
-**Test.** `BackupTest.DropsACheckpointWhoseRecordsAForcedRecoveryHasLost`.
+**Test.** `BackupTest.DropsACheckpointWhoseRecordsAnUndetectedRevertHasLost`, `BackupTest.VerificationRefusesALogThatSkipsTheRecordsOfItsCheckpoint`.

@@ -8,6 +8,7 @@ import sys
 
 import minitx
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import REPOSITORY, run_minitx, wait_until
 from mounts import pause_process
 from witness_wait import start_without_peer
@@ -190,3 +191,20 @@ def test_emptied_manager_does_not_join_two_backups(start_cluster, allocate_clust
     cluster.run("up", "--timeout", "1s", check=False)
     log_file = cluster.directory / "node-0-0.log"
     wait_until(lambda: "restored from another backup" in log_file.read_text(), "the refusal", 30)
+
+
+def test_directories_without_a_backup_id_are_not_mixed(start_cluster, allocate_cluster):
+    source, cluster = start_cluster(node_count=2, replica_count=1), allocate_cluster()
+    restore_cluster(source, cluster, "--replicas", 1)
+    for node_id in [0, 1]:
+        source.run("write", node_id, 0, "new")
+    source.run("backup", "--output", source.directory / "later")
+    shutil.rmtree(cluster.directory / "node-1-0")
+    cluster.run("restore", "--from", source.directory / "later", "--node", 1)
+    # The restore of release 0.3.0 wrote no such file.
+    for path in cluster.directory.glob("node-?-0/restore-source*"):
+        path.unlink()
+    cluster.run("up", check=False)
+    result = cluster.run("exec", "read 0 0 3", "read 1 0 3", "--raw", check=False)
+    with expect_known_bug("OP9"):
+        assert result.stdout != 3 * "\0" + "new"

@@ -9,6 +9,7 @@
 #include "node/node_state.h"
 #include "node/serving/request.h"
 #include "runtime/linux_disk.h"
+#include "storage/log.h"
 
 namespace minitx {
 namespace {
@@ -29,6 +30,16 @@ void report_votes(const NodeState& state, NodeId node_id, NodeReport& report) {
       report.committed_points.push_back({vote.node_id, vote.lsn});
     }
   }
+}
+
+// Releases up to 0.3.0 continued a copy in a later ballot that had lost the checkpoint's records.
+Status check_consistent_lsn(NodeId node_id, const DirectoryReport& storage) {
+  const Lsn lsn = storage.consistent_lsn;
+  if (find_common_lsn({lsn}, storage.ballot_ends) == lsn) return {};
+  return make_error(StatusCode::kCorruption,
+                    "the checkpoint of node {} has parts of updates that its log lacks: "
+                    "consistent_lsn={:#x}",
+                    node_id, lsn);
 }
 
 Status check_open_votes(const Catalog& catalog, NodeId node_id, const NodeReport& report) {
@@ -52,6 +63,7 @@ Status check_cut(const Catalog& catalog, NodeId node_id, const NodeReport& repor
   if (storage.metadata.cluster_id == catalog.cluster_id && storage.metadata.node_id == node_id &&
       storage.last_lsn == expected.last_lsn && storage.last_lsn >= storage.consistent_lsn &&
       report.failure_epoch == catalog.failure_epoch && report.image_bytes <= expected.size_bytes) {
+    MINITX_RETURN_IF_ERROR(check_consistent_lsn(node_id, storage));
     return check_open_votes(catalog, node_id, report);
   }
   return make_error(

@@ -175,7 +175,7 @@ Status write_nonzero_pages(TemporaryFile& file, uint64_t offset, ByteView chunk)
 }
 
 Status recover_node(const NodePlan& plan, const std::string& node_directory, NodeFile& node,
- const ByteCounter& count_bytes) {
+                    const ByteCounter& count_bytes) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
   MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, node_directory, OpenMode::kReadOnly));
   MINITX_ASSIGN_OR_RETURN(const auto image, SalvagedImage::load(plan, disk.get()));

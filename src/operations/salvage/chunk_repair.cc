@@ -19,7 +19,8 @@ std::vector<NodeRange> subtract_ranges(std::span<const NodeRange> ranges,
       offset = std::max(offset, removed->get_end());
       if (offset > range.get_end()) break;
     }
-    if (offset < range.get_end()) result.push_back({range.node_id, offset, range.get_end() - offset});
+    if (offset < range.get_end())
+      result.push_back({range.node_id, offset, range.get_end() - offset});
   }
   return result;
 }
@@ -33,7 +34,9 @@ void plan_chunk_repairs(std::span<const SurvivingLog* const> other_logs, Survivi
     // The replay of a log only overwrites bytes, so it gives the same result on the state after any
     // of its records from the checkpoint on.
     const Lsn lsn = find_common_lsn(log.ballot_ends, other->ballot_ends);
-    if (lsn < std::max({log.source->copy.checkpoint_lsn, copy.checkpoint_lsn, copy.consistent_lsn})) {
+    if (lsn <
+            std::max({log.source->copy.checkpoint_lsn, copy.checkpoint_lsn, copy.consistent_lsn}) ||
+        !other->has_record(copy.consistent_lsn)) {
       continue;
     }
     std::vector<NodeRange> ranges = subtract_ranges(log.damaged_ranges, copy.damaged_ranges);

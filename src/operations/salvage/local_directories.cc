@@ -79,10 +79,11 @@ StatusOr<std::unique_ptr<SalvagedImage>> load_repair_image(
                             open_disk(loop, source->data_directory, OpenMode::kReadOnly));
     return SalvagedImage::load(plan, disks.back().get());
   }
-  StatusOr<std::unique_ptr<Disk>> disk = open_disk(
-      loop, get_repair_directory(output_directory, node.node_id, repair_index), OpenMode::kReadOnly);
-  auto image = disk.ok() ? load_exported_image(plan, *disks.emplace_back(*std::move(disk)))
-                         : disk.status();
+  StatusOr<std::unique_ptr<Disk>> disk =
+      open_disk(loop, get_repair_directory(output_directory, node.node_id, repair_index),
+                OpenMode::kReadOnly);
+  auto image =
+      disk.ok() ? load_exported_image(plan, *disks.emplace_back(*std::move(disk))) : disk.status();
   if (image.ok()) return image;
   return make_error(StatusCode::kFailedPrecondition,
                     "node {} needs chunks of the replica {}: {}; run the export on its host, copy "

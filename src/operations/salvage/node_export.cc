@@ -154,7 +154,8 @@ StatusOr<std::unique_ptr<SalvagedImage>> load_exported_image(const NodePlan& pla
 }
 
 Status export_node(const NodePlan& plan, Disk* source, Disk& output, Scheduler& scheduler,
-                   const WaitFunction& wait_until, const ByteCounter& count_bytes, SalvagedImage::RepairImages repair_images) {
+                   const WaitFunction& wait_until, const ByteCounter& count_bytes,
+                   SalvagedImage::RepairImages repair_images) {
   MINITX_ASSIGN_OR_RETURN(auto image, SalvagedImage::load(plan, source, std::move(repair_images)));
   Manifest manifest = make_empty_manifest(plan, *image);
   BlockingWriter writer(scheduler, output, wait_until, count_bytes);

@@ -17,10 +17,11 @@ bool is_node_exported(const NodePlan& plan, Disk& output);
 // kNotFound unless is_node_exported.
 StatusOr<std::unique_ptr<SalvagedImage>> load_exported_image(const NodePlan& plan, Disk& output);
 
-// Replaces the files of `output`. See SalvagedImage::load for `source` and `repair_images`. `wait_until` runs
-// `scheduler`, on which both disks complete. `count_bytes` gets the size of each write.
+// Replaces the files of `output`. See SalvagedImage::load for `source` and `repair_images`.
+// `wait_until` runs `scheduler`, on which both disks complete. `count_bytes` gets the size of each
+// write.
 Status export_node(const NodePlan& plan, Disk* source, Disk& output, Scheduler& scheduler,
                    const WaitFunction& wait_until, const ByteCounter& count_bytes = nullptr,
-SalvagedImage::RepairImages repair_images = {});
+                   SalvagedImage::RepairImages repair_images = {});
 
 }  // namespace minitx

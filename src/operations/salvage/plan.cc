@@ -57,7 +57,7 @@ NodePlan make_node_plan(ClusterId cluster_id, NodeId node_id, const NodeEvidence
     plan.source_address = source->address;
     plan.source_fingerprint = source->copy.fingerprint;
     plan.damaged_ranges = choice.log.damaged_ranges;
- plan.repairs = choice.log.repairs;
+    plan.repairs = choice.log.repairs;
     plan.export_bytes = source->copy.export_bytes;
   }
   return plan;
@@ -72,7 +72,7 @@ std::string describe_problem(const SourceSummary& source) {
 }  // namespace
 
 NodePlan make_repair_plan(const NodePlan& node, const ChunkRepair& repair) {
-  NodePlan plan{node.cluster_id, node.node_id, node.size_bytes, repair.source_address,
+  NodePlan plan{node.cluster_id,           node.node_id,   node.size_bytes, repair.source_address,
                 repair.source_fingerprint, repair.last_lsn};
   plan.selected_ranges = repair.ranges;
   for (const NodeRange& range : repair.ranges) plan.export_bytes += range.length;

@@ -67,7 +67,8 @@ struct NodePlan {
   // If not empty, the export omits the chunks outside these ranges.
   std::vector<NodeRange> selected_ranges;
   MINITX_FIELDS(cluster_id, node_id, size_bytes, source_address, source_fingerprint, last_lsn,
-                undone_commit_lsns, committed_votes, damaged_ranges, problems, export_bytes, repairs, selected_ranges)
+                undone_commit_lsns, committed_votes, damaged_ranges, problems, export_bytes,
+                repairs, selected_ranges)
 
   bool is_complete() const { return problems.empty(); }
 };

@@ -75,7 +75,8 @@ std::string format_text_report(const SalvagePlan& plan) {
   for (const NodePlan& node : plan.nodes) {
     for (const ChunkRepair& repair : node.repairs) {
       text += escape_text(fmt::format("node {} gets its damaged chunks from {}", node.node_id,
-                                      repair.source_address)) + "\n";
+                                      repair.source_address)) +
+              "\n";
     }
     if (node.is_complete()) continue;
     ++incomplete_count;
@@ -111,7 +112,7 @@ std::string format_json_report(const SalvagePlan& plan) {
          {"committed_vote_count", node.committed_votes.size()},
          {"problems", node.problems},
          {"damaged_ranges", convert_ranges(node.damaged_ranges)},
-{"repairs", repairs}});
+         {"repairs", repairs}});
   }
   for (const AttemptReport& attempt : plan.attempts) {
     report["attempts"].push_back(

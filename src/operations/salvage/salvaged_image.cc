@@ -14,7 +14,8 @@ Status make_mismatch_error(const NodePlan& plan) {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<SalvagedImage>> SalvagedImage::load(const NodePlan& plan, Disk* source, RepairImages repair_images) {
+StatusOr<std::unique_ptr<SalvagedImage>> SalvagedImage::load(const NodePlan& plan, Disk* source,
+                                                             RepairImages repair_images) {
   MINITX_CHECK(repair_images.size() == plan.repairs.size(), "image_count={} repair_count={}",
                repair_images.size(), plan.repairs.size());
   std::unique_ptr<SalvagedImage> image(new SalvagedImage(plan, std::move(repair_images)));
@@ -100,7 +101,8 @@ StatusOr<ByteView> SalvagedImage::read_chunk(uint32_t chunk_index, ByteView cont
   cached_chunk_.assign(chunk_bytes_, '\0');
   Status damage = copy_ ? copy_->apply_extents(chunk_index, contents, cached_chunk_) : Status();
   MINITX_ASSIGN_OR_RETURN(const bool has_repair, apply_repairs(chunk_index));
-  if (!damage.ok() && !has_repair && clip_ranges(damaged_ranges_, chunk_index).empty()) return damage;
+  if (!damage.ok() && !has_repair && clip_ranges(damaged_ranges_, chunk_index).empty())
+    return damage;
   writes_.visit_writes(chunk_index, [&](uint32_t offset, ByteView data) {
     data.copy(cached_chunk_.data() + offset, data.size());
   });

@@ -36,8 +36,10 @@ class SalvagedImage final : private Image {
 
  private:
   SalvagedImage(const NodePlan& plan, RepairImages repair_images)
-      : size_bytes_(plan.size_bytes), damaged_ranges_(plan.damaged_ranges),
-        selected_ranges_(plan.selected_ranges), repairs_(plan.repairs),
+      : size_bytes_(plan.size_bytes),
+        damaged_ranges_(plan.damaged_ranges),
+        selected_ranges_(plan.selected_ranges),
+        repairs_(plan.repairs),
         repair_images_(std::move(repair_images)) {}
 
   void grow(uint64_t size) override { size_bytes_ = std::max(size_bytes_, size); }

@@ -18,7 +18,7 @@ namespace {
 
 // The checkpoint of such a copy has parts of updates that its log lacks.
 bool has_fuzzy_image(const SurvivingLog& log) {
-  return log.get_last_lsn() < log.source->copy.consistent_lsn;
+  return !log.has_record(log.source->copy.consistent_lsn);
 }
 
 bool has_valid_image(const SurvivingLog& log) {
@@ -271,7 +271,8 @@ class SourceChooser {
                                      failure_log_.get_reused_ballot(node_id_)));
     }
     for (const SurvivingLog& other : logs_) {
-      const bool is_better = has_valid_image(other) && other.repairs.empty() && !has_all_data_of(chosen, other) &&
+      const bool is_better = has_valid_image(other) && other.repairs.empty() &&
+                             !has_all_data_of(chosen, other) &&
                              other.get_last_lsn() > chosen.get_last_lsn();
       if (!is_better && !has_other_history(other, chosen)) continue;
       problems.push_back("records are omitted that are in the copy " + describe_log(other));

@@ -92,10 +92,10 @@ StatusOr<SourceSummary> summarize_replica(const ClusterProcess& process, Disk& d
       .attempts = tracker.take_attempts(),
       .unlisted_lsn = std::max(tracker.get_dropped_lsn(), manifest.anchor.checkpoint_lsn),
       .local_commits = tracker.take_local_commits(),
-.checkpoint_lsn = manifest.anchor.checkpoint_lsn};
+      .checkpoint_lsn = manifest.anchor.checkpoint_lsn};
   if (options.verifies_checkpoint) {
-MINITX_ASSIGN_OR_RETURN(summary.copy.damaged_ranges, find_damaged_ranges(copy, node_id));
-}
+    MINITX_ASSIGN_OR_RETURN(summary.copy.damaged_ranges, find_damaged_ranges(copy, node_id));
+  }
   StoreEvidence& evidence = summary.evidence;
   evidence.failure_entries = copy_entries_after(state.get_failure_log(), 0);
   evidence.known_lsns.push_back({node_id, copy.get_persisted_lsn()});

@@ -74,7 +74,8 @@ struct CopySummary {
   Bytes local_commits;
   Lsn checkpoint_lsn = 0;
   MINITX_FIELDS(fingerprint, has_other_address, ballot_ends, consistent_lsn, terms, digest_state,
-                image_bytes, export_bytes, damaged_ranges, attempts, unlisted_lsn, local_commits, checkpoint_lsn)
+                image_bytes, export_bytes, damaged_ranges, attempts, unlisted_lsn, local_commits,
+                checkpoint_lsn)
 
   Lsn get_last_lsn() const { return ballot_ends.empty() ? 0 : ballot_ends.back(); }
 };

@@ -44,8 +44,9 @@ class SalvageTool {
     for (const NodePlan& node : plan.nodes) {
       const auto find_disk = [&](const std::string& address) { return mounts_[address].get(); };
       MINITX_ASSIGN_OR_RETURN(auto repairs, SalvagedImage::load_repairs(node, find_disk));
-      MINITX_ASSIGN_OR_RETURN(const auto image,
-                              SalvagedImage::load(node, find_disk(node.source_address), std::move(repairs)));
+      MINITX_ASSIGN_OR_RETURN(
+          const auto image,
+          SalvagedImage::load(node, find_disk(node.source_address), std::move(repairs)));
       MINITX_ASSIGN_OR_RETURN(images.emplace_back(),
                               image->read_range(0, state_.layout.get_node_bytes()));
     }

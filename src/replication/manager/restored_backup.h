@@ -8,8 +8,8 @@
 
 namespace minitx {
 
-// Fails if the cluster has started from another backup. The code is kInvalidArgument, with which the
-// replica exits.
+// Fails if the cluster has started from another backup. The code is kInvalidArgument, with which
+// the replica exits.
 Status check_restored_backup(ClusterId cluster_id, uint64_t backup_id, const StateKeeper& keeper);
 // Does nothing if a backup is recorded already.
 void record_restored_backup(ClusterId cluster_id, uint64_t backup_id, StateKeeper& keeper,

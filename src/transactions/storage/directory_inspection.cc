@@ -15,6 +15,7 @@ Status inspect_log(Disk& disk, const LogAnchor& anchor, RecordVisitor apply_reco
   MINITX_ASSIGN_OR_RETURN(const NewestSegment newest_segment, read_newest_segment(disk));
   MINITX_ASSIGN_OR_RETURN(const LogScan scan, scan_log(disk, anchor, newest_segment, kReadBytes));
   report.last_lsn = scan.index.get_end_lsn();
+  report.ballot_ends = scan.ballot_ends;
   report.segment_count = scan.index.get_segments().size();
   if (!scan.torn_file_name.empty()) {
     report.notes.push_back(fmt::format("{} starts with a torn frame", scan.torn_file_name));
@@ -35,6 +36,7 @@ Status inspect_log(Disk& disk, const LogAnchor& anchor, RecordVisitor apply_reco
                           read_journaled_tail(disk, anchor.log_id, report.last_lsn));
   return visit_batches(tail, [&](ByteView batch) {
     report.last_lsn = get_batch_header(batch).get_last_lsn();
+    extend_ballot_ends(report.ballot_ends, report.last_lsn);
     return visit_records(batch, visit_record);
   });
 }

@@ -14,6 +14,8 @@ struct DirectoryReport {
   uint64_t extent_count = 0;
   uint64_t extent_bytes = 0;
   Lsn last_lsn = 0;
+  // The last LSN of each ballot.
+  std::vector<Lsn> ballot_ends;
   uint64_t segment_count = 0;
   uint64_t record_count = 0;  // After the checkpoint.
   uint64_t record_bytes = 0;

@@ -209,6 +209,22 @@ TEST_F(BackupTest, EndsAlthoughTheLogGrowsFasterThanTheCopy) {
   expect_successful_backup();
 }
 
+TEST_F(BackupTest, VerificationRefusesALogThatSkipsTheRecordsOfItsCheckpoint) {
+  start_cluster(1);
+  increment_counter();
+  get_replica(0).kill();
+  start_machine(get_replica(0));
+  wait_until_healthy();
+  start_backup();
+  expect_successful_backup();
+  NodeReport report{inspect_first_copy()};
+  const Catalog catalog{.cluster_id = config_.cluster_id, .nodes = {{0, report.storage.last_lsn}}};
+  report.storage.consistent_lsn = report.storage.ballot_ends.front();
+  EXPECT_TRUE(check_cut(catalog, 0, report).ok());
+  ++report.storage.consistent_lsn;
+  EXPECT_THAT(check_cut(catalog, 0, report).message(), testing::HasSubstr("parts of updates"));
+}
+
 TEST_F(BackupTest, FollowsAPrimaryThatHasReplacedAReplica) {
   start_cluster(3, 1, /*manager_count=*/3);
   increment_counter();

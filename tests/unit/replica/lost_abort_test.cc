@@ -92,6 +92,14 @@ TEST_F(LostAbortTest, LastDiskCommitsNoAbortedUpdate) {
   expect_refusal_and_an_undecided_attempt();
 }
 
+TEST_F(LostAbortTest, SalvageOfTheLastDiskAppliesNoAbortedUpdate) {
+  abort_update_and_crash(/*is_manager_a_witness=*/false);
+  for (const size_t index : {0, 1}) get_replica(index).disk.restore_snapshot();
+  const SalvageResult result = salvage_cluster();
+  ASSERT_EQ(result.plan.attempts.size(), 1);
+  EXPECT_KNOWN_BUG("SALV1", EXPECT_EQ(result.read_counter(), 0));
+}
+
 class DeposedPrimaryTest : public RecoveryCluster {
  protected:
   // Only the aborted update writes this offset, which identifies it in a salvage report.

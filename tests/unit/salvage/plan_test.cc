@@ -252,6 +252,13 @@ TEST(SalvagePlanTest, CallsANodeCompleteOnlyOnTheEvidenceOfARestart) {
          sources.get_manager_evidence().watermarks = {{0, 2, make_first_lsn(60)}};
        },
        SafetyRule::kReplicaWatermarks},
+      {"later ballot without the records of the checkpoint", "0 from a to 2.9; 0 incomplete",
+       [](Sources& sources) {
+         for (size_t index = 0; index < kReplicaCount; ++index) {
+           sources.get_copy(0, index).ballot_ends.push_back(make_lsn(2, 9));
+           sources.get_copy(0, index).consistent_lsn = make_first_lsn(101);
+         }
+       }},
       {"manager knows more", "0 incomplete",
        [](Sources& sources) {
          sources.get_manager_evidence().known_lsns = {{0, make_first_lsn(101)}};
@@ -303,17 +310,20 @@ TEST(SalvagePlanTest, RepairsChunksOnlyFromACommonState) {
   };
   check_cases({
       {"equal logs",
-       first_repairs + "0 repairs 10+10 from c at 100; 0 repairs 25+5 from c at 100; 0 repairs 40+5 from c at 100",
+       first_repairs + "0 repairs 10+10 from c at 100; 0 repairs 25+5 from c at 100; 0 repairs "
+                       "40+5 from c at 100",
        damage_every_copy},
       {"log that reaches the checkpoint",
-       first_repairs + "0 repairs 10+10 from c at 50; 0 repairs 25+5 from c at 50; 0 repairs 40+5 from c at 50",
+       first_repairs +
+           "0 repairs 10+10 from c at 50; 0 repairs 25+5 from c at 50; 0 repairs 40+5 from c at 50",
        change_third_copy([](CopySummary& copy) { copy.ballot_ends = {make_first_lsn(50)}; })},
       {"log that ends before the checkpoint", first_repairs + "0 incomplete",
        change_third_copy([](CopySummary& copy) { copy.ballot_ends = {make_first_lsn(49)}; })},
       {"checkpoint with later writes", first_repairs + "0 incomplete",
        change_third_copy([](CopySummary& copy) { copy.consistent_lsn = make_first_lsn(101); })},
-      {"other history", first_repairs + "0 incomplete",
-       change_third_copy([](CopySummary& copy) { copy.terms = {{1, 12}}; })},
+      {"other history", first_repairs + "0 incomplete", change_third_copy([](CopySummary& copy) {
+         copy.terms = {{1, 12}};
+       })},
       {"longest log beside one shorter log", "0 from c to 1.105; 0 repairs 0+4096 from a at 100",
        [](Sources& sources) {
          damage_longest_copy(sources);
