@@ -23,6 +23,9 @@ under a lock needs node 0. The second would turn the outage of a lock's node int
 
 The wait for the node of the record is a choice, not a necessity, as above. It also applies to a client that has a lock, at its first use of another node.
 
+So is the wait for an unused node whose id is equal modulo 120, and for node 0, whose group table lists those nodes (`ManyNodesLockTest.AnExpiryNeedsNoUnusedNode`).
+The record has room for 168 bits, so an exact set for 200 nodes needs further state records for each client, and a new format.
+
 **Deadlocks.** Two processes that waited for each other did so forever. A mount now follows the waits of its own processes, and gives `EDEADLK` if `/proc` shows
 that the call is `F_SETLKW` (`test_a_deadlock_within_one_mount_is_detected`).
 For a cycle across mounts, a process that has waited for 200 ms records beside its locks which lock it waits for (`src/fs/lock_waits.h`, `test_mount_deadlocks.py`).

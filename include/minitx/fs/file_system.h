@@ -109,7 +109,9 @@ class FileSystem {
   // `extents` are ascending and disjoint, and each starts at a multiple of the block size. One may
   // end inside a block only if the file has no later data in that block. Fails with EAGAIN if the
   // file does not have `expected_data_version`. After any failure, repeat it or cancel the
-  // allocations.
+  // allocations. A repetition after EINPROGRESS also succeeds if the earlier call has committed.
+  // If this client has expired since the allocation, it cannot tell that from a
+  // free_abandoned_extents, and fails with ESTALE.
   Task<> publish_extents(InodeId inode, std::vector<WrittenExtent> extents,
                          std::optional<uint64_t> expected_data_version = std::nullopt);
   // Does publish_extents and rename in one minitransaction, so no reader finds the new name without

@@ -136,7 +136,8 @@ void Channel::limit_outcome_waits(Duration timeout) {
 Task<TransactionResult> Channel::recover_result(TransactionResult result,
                                                 const Minitransaction& items, Deadline deadline,
                                                 std::optional<Acknowledgment> ack,
-                                                Cancellation* cancellation) {
+                                                Cancellation* cancellation,
+                                                Deadline send_deadline) {
   std::string reason = "compare items kept failing";
   Duration send_timeout = kCancellableSendTimeout;
   for (Duration delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
@@ -160,7 +161,8 @@ Task<TransactionResult> Channel::recover_result(TransactionResult result,
     } else {
       co_return make_errno(EIO, "minitransaction refused: {}", reason);
     }
-    Exchange exchange = send(items, deadline, ack, cancellation, send_timeout);
+    Exchange exchange =
+        send(items, std::min(deadline, send_deadline), ack, cancellation, send_timeout);
     result = co_await exchange;
   }
 }

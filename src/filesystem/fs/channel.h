@@ -90,7 +90,7 @@ class Channel {
   Task<TransactionResult> execute(const Minitransaction& items, Deadline deadline,
                                   std::optional<Acknowledgment> ack = std::nullopt);
   // The two steps of execute. The second is for a `result` of the first whose status is not ok.
-  // `send_timeout` applies only with a `cancellation`.
+  // `send_timeout` applies only with a `cancellation`. Nothing is sent after `send_deadline`.
   Exchange send(const Minitransaction& items, Deadline deadline, std::optional<Acknowledgment> ack,
                 Cancellation* cancellation = nullptr,
                 Duration send_timeout = kCancellableSendTimeout) {
@@ -100,7 +100,8 @@ class Channel {
   }
   Task<TransactionResult> recover_result(TransactionResult result, const Minitransaction& items,
                                          Deadline deadline, std::optional<Acknowledgment> ack,
-                                         Cancellation* cancellation = nullptr);
+                                         Cancellation* cancellation = nullptr,
+                                         Deadline send_deadline = Deadline::max());
   // See MountInterface::limit_outcome_waits.
   void limit_outcome_waits(Duration timeout);
   Task<Bytes> read(Address address, size_t length, Deadline deadline);

@@ -117,6 +117,8 @@ struct ClientState {
   ClientId id;
   // Equals `id` once that record is known to be durable.
   ClientId durable_id;
+  // The nonces of this client's expired records. Its allocations outlive those.
+  absl::flat_hash_set<uint64_t> expired_nonces;
   // A second record, created by a lock call while the node of the first one was unavailable.
   std::optional<ClientId> separate_lock_id;
   // True once a MountInterface exists, whose writes need gap maps.
@@ -145,9 +147,16 @@ struct ClientState {
 
   bool needs_repair = false;
   bool needs_expiry_sweep = false;
+  // By node: the last nonzero expiry mark that has requested a sweep, and is not cleared yet.
+  absl::flat_hash_map<NodeId, uint64_t> expiry_marks;
   uint32_t sweeper_pause_count = 0;
 
-  // By generation. Key 0 of `hold_mutex` serializes the registration.
+  // The calls of register_client that wait for or hold a key of `registration_mutex`.
+  uint32_t registration_count = 0;
+  // By node id.
+  KeyedMutex registration_mutex;
+  // By generation. Each holder takes its deadline before it waits, so no waiter waits beyond its
+  // own deadline and one outcome timeout.
   KeyedMutex hold_mutex;
   KeyedMutex lock_mutex;
   TaskGroup tasks;

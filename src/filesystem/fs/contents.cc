@@ -5,6 +5,7 @@
 
 #include "fs/external_files.h"
 #include "fs/gap_map.h"
+#include "fs/holds.h"
 #include "fs/write_denial.h"
 
 namespace minitx::fs {
@@ -13,6 +14,17 @@ namespace {
 // An allocate item takes its blocks from one bitmap, so larger or repeated requests claim theirs.
 constexpr size_t kMaxAllocateItemBlockCount = 64;
 constexpr uint32_t kMaxAllocateItemAttemptCount = 2;
+
+// Only run_content_steps receives this error number.
+constexpr int kWriteHoldMissing = ENOLCK;
+
+// Without a write hold, an execution could begin between two steps of a change and stop the rest.
+std::optional<Error> require_write_hold(Transaction& transaction, InodeId id) {
+  const auto& uses = transaction.get_volume().state.inode_uses;
+  const auto use = uses.find(id.generation);
+  if (id.is_external() || (use != uses.end() && use->second.writer_count > 0)) return std::nullopt;
+  return make_errno(kWriteHoldMissing, "file was closed during a change: number={}", id.number);
+}
 
 BlockRange get_covering_blocks(uint64_t offset, size_t length) {
   if (length == 0) return {};
@@ -343,6 +355,7 @@ Task<bool> change_attributes(Transaction& transaction, InodeUpdate update,
     const auto resize_file = id.is_external() ? change_external_size : change_size;
     const bool is_complete = co_await resize_file(transaction, update, *changes.size);
     if (!is_complete) {
+      if (auto error = require_write_hold(transaction, id)) co_return *error;
       co_await transaction.commit();
       co_return false;
     }
@@ -370,9 +383,25 @@ Task<bool> punch_hole(Transaction& transaction, InodeId id, BlockRange range) {
   const uint64_t data_end_index = co_await find_data_end_index(transaction, inode);
   const std::optional<uint64_t> stop_index = co_await map.free_range(
       first_index, first_index + std::min(range.count, data_end_index - first_index));
+  if (stop_index) {
+    if (auto error = require_write_hold(transaction, id)) co_return *error;
+  }
   record_data_change(transaction, id, map);
   co_await commit_and_correct_times(transaction, id);
   co_return !stop_index;
+}
+
+Task<> run_content_steps(Volume& volume, InodeId id,
+                         std::function<Task<bool>(Transaction&)> stage) {
+  Result<> changed = co_await run_partial_changes(volume, std::ref(stage)).capture();
+  if (changed.error().number == kWriteHoldMissing) {
+    OpenOptions options = {.access = OpenAccess::kWrite};
+    co_await begin_checked_open(volume, id, std::move(options));
+    changed = co_await run_partial_changes(volume, std::ref(stage)).capture();
+    (void)co_await end_open(volume, id, OpenAccess::kWrite).capture();
+  }
+  if (!changed.ok()) co_return changed.error();
+  co_return kDone;
 }
 
 }  // namespace minitx::fs

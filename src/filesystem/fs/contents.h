@@ -36,5 +36,8 @@ Task<> allocate_range(Transaction& transaction, InodeUpdate update, uint64_t off
 Task<bool> change_attributes(Transaction& transaction, InodeUpdate update,
                              const AttributeChanges& changes);
 Task<bool> punch_hole(Transaction& transaction, InodeId id, BlockRange range);
+// Repeats `stage`, which calls one of those two for `id`, until the change is complete. If that
+// takes several steps, the file is open with OpenAccess::kWrite meanwhile.
+Task<> run_content_steps(Volume& volume, InodeId id, std::function<Task<bool>(Transaction&)> stage);
 
 }  // namespace minitx::fs

@@ -37,7 +37,8 @@ Task<ExtentAllocation> store_allocation(Transaction& transaction, InodeId id, ui
   const Inode inode = co_await load_external_file(transaction, id);
   const ExtentRoot root = get_extent_root(inode);
   // The allocation would count as abandoned if a rollback undid the client's record.
-  const ClientId client = co_await register_client_durably(volume, id.get_node_id());
+  const ClientId client =
+      co_await register_client_durably(volume, id.get_node_id(), transaction.get_deadline());
   // The record is on the inode's node, so that the publication has one participant.
   const Address address = co_await claim_state_record(transaction, id.get_node_id());
   const uint64_t max_count =
@@ -66,16 +67,18 @@ Task<ExtentAllocation> store_allocation(Transaction& transaction, InodeId id, ui
                              chosen.run.block_count << root.geometry.block_shift};
 }
 
+Error make_ended_allocation_error(const StoredAllocation& stored) {
+  return make_errno(ESTALE, "allocation is already published or freed: id={:#x}",
+                    stored.record.token);
+}
+
 // Compares and frees the record, or fails with ESTALE if it is gone. The first attempt assumes that
 // the record exists, and does not read it.
 Task<> remove_record(Transaction& transaction, StoredAllocation stored) {
   if (transaction.get_attempt_index() > 0) {
     const Bytes bytes = co_await transaction.get_volume().channel.read(stored.address, kStateBytes,
                                                                        transaction.get_deadline());
-    if (bytes != view_bytes(stored.record)) {
-      co_return make_errno(ESTALE, "allocation is already published or freed: id={:#x}",
-                           stored.record.token);
-    }
+    if (bytes != view_bytes(stored.record)) co_return make_ended_allocation_error(stored);
   }
   // The client and the token identify the record.
   transaction.expect_identity(
@@ -223,13 +226,13 @@ void forget_allocations(Volume& volume, const std::vector<WrittenExtent>& extent
     volume.pools.allocations.erase(written.allocation.id);
 }
 
-Task<> commit_publication(Transaction& transaction, InodeId id,
-                          const std::vector<WrittenExtent>& extents,
-                          std::optional<uint64_t> expected_data_version) {
+Task<UnlinkedInode> commit_publication(Transaction& transaction, InodeId id,
+                                       const std::vector<WrittenExtent>& extents,
+                                       std::optional<uint64_t> expected_data_version) {
   co_await add_publication(transaction, id, extents, expected_data_version);
   co_await transaction.commit();
   forget_allocations(transaction.get_volume(), extents);
-  co_return kDone;
+  co_return std::nullopt;
 }
 
 Task<UnlinkedInode> commit_publication_and_rename(Transaction& transaction, InodeId id,
@@ -242,6 +245,72 @@ Task<UnlinkedInode> commit_publication_and_rename(Transaction& transaction, Inod
       co_await move_name(transaction, old_name, new_name, mode, old_check, new_check);
   forget_allocations(transaction.get_volume(), extents);
   co_return unlinked;
+}
+
+// The result is equal for two calls with the same effect.
+Bytes encode_publication(InodeId id, const std::vector<WrittenExtent>& extents,
+                         Name new_name = {}) {
+  Bytes bytes = Bytes(view_bytes(id)).append(view_bytes(extents.size()));
+  for (const WrittenExtent& written : extents) bytes += view_bytes(written);
+  return bytes.append(view_bytes(new_name.directory)).append(new_name.name);
+}
+
+// Returns whether an earlier call with the same `arguments` and an unknown outcome has committed.
+// If not, expects that none has. Fails with ESTALE if something else may have ended an allocation.
+Task<bool> is_published(Transaction& transaction, const std::vector<WrittenExtent>& extents,
+                        const Bytes& arguments) {
+  Volume& volume = transaction.get_volume();
+  for (const WrittenExtent& written : extents) {
+    const auto own = volume.pools.allocations.find(written.allocation.id);
+    if (own == volume.pools.allocations.end() || own->second.unknown_publications.empty()) continue;
+    const StoredAllocation stored = own->second.stored;
+    const bool is_repetition =
+        own->second.unknown_publications == absl::flat_hash_set<Bytes>{arguments};
+    const Bytes bytes = co_await volume.durable_channel.read(stored.address, kStateBytes,
+                                                             transaction.get_deadline());
+    if (bytes == view_bytes(stored.record)) {
+      transaction.expect_identity({stored.address}, bytes);
+      continue;
+    }
+    // Another client frees an allocation only after the expiry of its client.
+    const bool is_alive =
+        co_await is_client_alive(volume, stored.record.client, transaction.get_deadline());
+    if (!is_repetition || !is_alive) co_return make_ended_allocation_error(stored);
+    co_return true;
+  }
+  co_return false;
+}
+
+using PublicationStage = std::function<Task<UnlinkedInode>(Transaction&)>;
+
+Task<UnlinkedInode> publish_once(Transaction& transaction,
+                                 const std::vector<WrittenExtent>& extents, const Bytes& arguments,
+                                 const PublicationStage& publish) {
+  const bool is_complete = co_await is_published(transaction, extents, arguments);
+  if (!is_complete) co_return co_await publish(transaction);
+  forget_allocations(transaction.get_volume(), extents);
+  // The earlier call may have left a hold on the file that it replaced.
+  request_repair(transaction.get_volume());
+  co_return std::nullopt;
+}
+
+// Runs `publish`, unless it repeats a call with an unknown outcome that has committed.
+Task<> run_publication(Volume& volume, const std::vector<WrittenExtent>& extents, Bytes arguments,
+                       const PublicationStage& publish) {
+  const auto stage = [&](Transaction& transaction) {
+    return publish_once(transaction, extents, arguments, publish);
+  };
+  const auto result = co_await run_removal(volume, stage).capture();
+  if (result.ok()) co_return kDone;
+  Error error = result.error();
+  for (const WrittenExtent& written : extents) {
+    const auto own = volume.pools.allocations.find(written.allocation.id);
+    if (own == volume.pools.allocations.end()) continue;
+    auto& publications = own->second.unknown_publications;
+    if (result.error().number == EINPROGRESS) publications.insert(arguments);
+    if (error.number == ETIMEDOUT && publications.contains(arguments)) error.number = EINPROGRESS;
+  }
+  co_return error;
 }
 
 // The result is sorted by first block, and is not a snapshot.
@@ -266,7 +335,9 @@ Task<std::vector<StoredAllocation>> read_allocations(Volume& volume, PoolId pool
 
 Task<> free_if_forgotten(Volume& volume, StoredAllocation stored) {
   const ClientState& state = volume.state;
-  if (stored.record.client == state.id && !state.tokens.contains(stored.record.token)) {
+  const ClientId client = stored.record.client;
+  const bool is_own = client == state.id || state.expired_nonces.contains(client.nonce);
+  if (is_own && !state.tokens.contains(stored.record.token)) {
     co_await free_allocation(volume, stored);
   }
   co_return kDone;
@@ -280,21 +351,23 @@ Task<ExtentAllocation> FileSystem::allocate_extent(InodeId inode, uint64_t lengt
 
 Task<> FileSystem::publish_extents(InodeId inode, std::vector<WrittenExtent> extents,
                                    std::optional<uint64_t> expected_data_version) {
-  return run_transaction(*volume_, [=, extents = std::move(extents)](Transaction& transaction) {
+  const PublicationStage publish = [&](Transaction& transaction) {
     return commit_publication(transaction, inode, extents, expected_data_version);
-  });
+  };
+  co_return co_await run_publication(*volume_, extents, encode_publication(inode, extents),
+                                     publish);
 }
 
 Task<> FileSystem::publish_and_rename(InodeId inode, std::vector<WrittenExtent> extents,
                                       InodeId old_directory, std::string old_name,
                                       InodeId new_directory, std::string new_name,
                                       RenameMode mode) {
-  auto stage = [=, extents = std::move(extents), old_name = std::move(old_name),
-                new_name = std::move(new_name)](Transaction& transaction) {
+  const PublicationStage publish = [&](Transaction& transaction) {
     return commit_publication_and_rename(transaction, inode, extents, {old_directory, old_name},
                                          {new_directory, new_name}, mode);
   };
-  return discard_result(run_removal(*volume_, std::move(stage)));
+  const Bytes arguments = encode_publication(inode, extents, {new_directory, new_name});
+  co_return co_await run_publication(*volume_, extents, arguments, publish);
 }
 
 Task<> FileSystem::cancel_extent(ExtentAllocation allocation) {

@@ -88,6 +88,7 @@ FileSystem::~FileSystem() {
   }
   (void)wait(shut_down_client(*volume_));
   run_and_wait([this](const std::function<void()>& notify) {
+    volume_->state.registration_mutex.close();
     volume_->state.hold_mutex.close();
     volume_->state.lock_mutex.close();
     volume_->free_space.close();
@@ -198,7 +199,7 @@ Task<> FileSystem::rename(InodeId old_directory, std::string old_name, InodeId n
 }
 
 Task<> FileSystem::set_attributes(InodeId inode, AttributeChanges changes) {
-  return run_partial_changes(*volume_, [=](Transaction& transaction) {
+  return run_content_steps(*volume_, inode, [=](Transaction& transaction) {
     return change_attributes(transaction, {inode}, changes);
   });
 }
@@ -232,7 +233,7 @@ Task<> FileSystem::allocate_bytes(InodeId inode, uint64_t offset, uint64_t lengt
 }
 
 Task<> FileSystem::free_blocks(InodeId inode, uint64_t first_block, uint64_t block_count) {
-  return run_partial_changes(*volume_, [=](Transaction& transaction) {
+  return run_content_steps(*volume_, inode, [=](Transaction& transaction) {
     return punch_hole(transaction, inode, {first_block, block_count});
   });
 }

@@ -29,6 +29,8 @@ constexpr double kMinShareToClearFull = 1.0 / 256;
 constexpr double kMaxShareToSetDense = 0.5;
 constexpr double kMinShareToClearDense = 0.85;
 constexpr uint64_t kMinDenseSampleWordCount = 64;
+constexpr Duration kSubstituteTimeout = std::chrono::seconds(1);
+constexpr Duration kDistrustDuration = std::chrono::minutes(1);
 
 // The groups of a node in a random order. Probing adjacent groups would fill them in long runs,
 // which every later search would have to cross.
@@ -103,7 +105,7 @@ Task<std::optional<BitmapBits>> FreeSpace::take_on_substitute(Pool& pool, size_t
                                                               Deadline deadline) {
   // Keeping one substitute limits the participants of an update with many blocks.
   if (pool.substitute_id) {
-    const auto bits = co_await take_on_node(pool.table, *pool.substitute_id, count, deadline);
+    const auto bits = co_await take_if_serving(pool.table, *pool.substitute_id, count, deadline);
     if (bits) co_return bits;
   }
   channel_.refresh_membership();
@@ -113,10 +115,31 @@ Task<std::optional<BitmapBits>> FreeSpace::take_on_substitute(Pool& pool, size_t
   for (const NodeId node_id : node_ids) {
     if (summary_.is_full(pool.table, node_id)) continue;
     pool.substitute_id = node_id;
-    const auto bits = co_await take_on_node(pool.table, node_id, count, deadline);
+    const auto bits = co_await take_if_serving(pool.table, node_id, count, deadline);
     if (bits) co_return bits;
   }
   co_return std::nullopt;
+}
+
+Task<std::optional<BitmapBits>> FreeSpace::take_if_serving(Table table, NodeId node_id,
+                                                           size_t count, Deadline deadline) {
+  if (Deadline::clock::now() < distrust_end_time_ && !serving_node_ids_.contains(node_id)) {
+    const bool is_serving = co_await probe_channel_.probe_node(node_id, kProbeTimeout);
+    if (!is_serving) co_return std::nullopt;
+    serving_node_ids_.insert(node_id);
+  }
+  // The search of a node's bitmaps can be the first request to it.
+  const Deadline search_deadline = std::min(deadline, Deadline::clock::now() + kSubstituteTimeout);
+  const auto bits = co_await take_on_node(table, node_id, count, search_deadline).capture();
+  if (bits.ok()) co_return *bits;
+  if (bits.error().number != ETIMEDOUT || search_deadline == deadline) co_return bits.error();
+  distrust_substitutes();
+  co_return std::nullopt;
+}
+
+void FreeSpace::distrust_substitutes() {
+  distrust_end_time_ = Deadline::clock::now() + kDistrustDuration;
+  serving_node_ids_.clear();
 }
 
 NodeId FreeSpace::draw_node() {

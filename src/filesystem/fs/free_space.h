@@ -7,6 +7,7 @@
 // share that read. Nothing is reserved, so a dead client leaks nothing.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <optional>
@@ -27,6 +28,7 @@ class FreeSpace {
   FreeSpace(Channel& channel, Channel& summary_channel, GroupTable& groups,
             const Geometry& geometry, std::mt19937_64& random)
       : channel_(channel),
+        probe_channel_(summary_channel),
         summary_(summary_channel),
         groups_(groups),
         geometry_(geometry),
@@ -55,6 +57,8 @@ class FreeSpace {
   void add_random_unit(Table table, Address group);
   // Reports that `bits` from take() were not clear.
   void handle_wrong_guess(Table table, BitmapBits bits);
+  // Reports that a node has not answered, which may be the substitute of a full one.
+  void distrust_substitutes();
 
  private:
   // What this client knows of one table on one node.
@@ -95,6 +99,9 @@ class FreeSpace {
   bool check_if_full(Pool& pool);
   // Like take_on_node, on any node without a hint that it is full.
   Task<std::optional<BitmapBits>> take_on_substitute(Pool& pool, size_t count, Deadline deadline);
+  // Like take_on_node, and also returns nothing if the node is found unavailable.
+  Task<std::optional<BitmapBits>> take_if_serving(Table table, NodeId node_id, size_t count,
+                                                  Deadline deadline);
   // Waits for the searches of earlier callers, and runs one itself unless they give its answer.
   Task<std::optional<BitmapBits>> take_after_search(Pool& pool, size_t count, Extent extent,
                                                     Deadline deadline);
@@ -110,12 +117,16 @@ class FreeSpace {
   void accept_sample(Pool& pool, Sample sample);
 
   Channel& channel_;
+  Channel& probe_channel_;
   SpaceSummary summary_;
   GroupTable& groups_;
   const Geometry& geometry_;
   std::mt19937_64& random_;
   absl::node_hash_map<uint64_t, Pool> pools_;
   KeyedMutex search_mutex_;
+  // Until then, each substitute must have answered a probe since distrust_substitutes.
+  Deadline distrust_end_time_;
+  absl::flat_hash_set<NodeId> serving_node_ids_;
   // By word address: the bits between take() and end_claim().
   absl::flat_hash_map<Address, uint64_t> claimed_masks_;
   std::array<uint64_t, kTables.size()> taken_counts_ = {};

@@ -50,7 +50,8 @@ Task<Hold> add_hold(Transaction& transaction, InodeId id, StateKind kind, Checke
   transaction.omit_fence();
   const Inode inode = co_await load_referable_inode(transaction, id);
   co_await count_added_hold(transaction, id, inode, kind);
-  const ClientId client = co_await register_client(transaction.get_volume(), id.get_node_id());
+  const ClientId client = co_await register_client(transaction.get_volume(), id.get_node_id(),
+                                                   transaction.get_deadline());
   Hold hold = co_await create_hold(transaction, get_inode_address(id), client, kind);
   add_to_reference_count(transaction, id, 1);
   if (open != nullptr) {
@@ -80,50 +81,36 @@ Task<Hold> hold_unreferenced_inode(Transaction& transaction, InodeId id) {
 }
 
 // If this fails, the hold is abandoned and a later repair releases it.
-Task<> release_hold(Volume& volume, Hold hold, bool* has_existed = nullptr) {
-  const Result<> released = co_await release_reference(volume, hold.stored, has_existed).capture();
+Task<> release_hold(Volume& volume, Hold hold, std::optional<Deadline> deadline = std::nullopt,
+                    bool* has_existed = nullptr) {
+  const Result<> released =
+      co_await release_reference(volume, hold.stored, deadline, has_existed).capture();
   if (released.ok()) co_return kDone;
   request_repair(volume);
   co_return released.error();
 }
 
-// Decrements one of the counts of an InodeUse.
-Task<> end_use(Volume& volume, InodeId inode, uint64_t InodeUse::*count, const char* description,
-               bool* has_released_hold = nullptr) {
-  const auto use = volume.state.inode_uses.find(inode.generation);
-  if (use == volume.state.inode_uses.end() || use->second.*count == 0) {
-    co_return make_errno(EINVAL, "inode is not {}: number={}", description, inode.number);
-  }
-  if (--(use->second.*count) > 0) co_return kDone;
-  const Result<> updated =
-      co_await update_holds(volume, inode.generation, has_released_hold).capture();
-  if (updated.ok()) co_return kDone;
-  // A hold that could not be replaced by a plain one would keep causing ETXTBSY.
-  if (count == &InodeUse::execution_count || count == &InodeUse::writer_count)
-    request_repair(volume);
-  co_return updated.error();
-}
-
 // Does nothing if `use` has a current hold of `kind`, or needs none.
-Task<> ensure_hold(Volume& volume, InodeUse& use, StateKind kind, CheckedOpen* open) {
+Task<> ensure_hold(Volume& volume, InodeUse& use, StateKind kind, CheckedOpen* open,
+                   Deadline deadline) {
   if (!use.needs_hold() || find_current_hold(volume.state, use, kind) != use.holds.end())
     co_return kDone;
   const auto stage = [&](Transaction& transaction) {
     return add_hold(transaction, use.inode, kind, open);
   };
-  Hold hold = co_await run_transaction(volume, stage);
+  Hold hold = co_await run_transaction(volume, stage, deadline);
   attach_hold(volume, use, std::move(hold));
   co_return kDone;
 }
 
 // Releases one of several holds, in favor of the current hold of `kind`, or else the newest.
 // Returns false if all remain, until a repair.
-Task<bool> drop_surplus_hold(Volume& volume, InodeUse& use, StateKind kind) {
+Task<bool> drop_surplus_hold(Volume& volume, InodeUse& use, StateKind kind, Deadline deadline) {
   const auto kept = std::min(find_current_hold(volume.state, use, kind), use.holds.end() - 1);
   const StoredReference replacement = kept->stored;
   const StoredReference surplus = use.holds[kept == use.holds.begin() ? 1 : 0].stored;
   const Result<bool> released =
-      co_await release_replaced_hold(volume, surplus, replacement).capture();
+      co_await release_replaced_hold(volume, surplus, replacement, deadline).capture();
   if (!released.ok() || !*released) request_repair(volume);
   if (released.error().number == ETIMEDOUT || released.error().number == EINPROGRESS)
     co_return false;
@@ -135,28 +122,29 @@ Task<bool> drop_surplus_hold(Volume& volume, InodeUse& use, StateKind kind) {
 
 // Like update_holds. If it adds a hold and `open` is not null, it also checks that open.
 Task<> update_holds_for_open(Volume& volume, uint64_t generation, CheckedOpen* open,
-                             bool* has_released_hold = nullptr) {
+                             Deadline deadline, bool* has_released_hold = nullptr) {
   ClientState& state = volume.state;
   const KeyedMutex::Guard guard = co_await state.hold_mutex.acquire(generation);
   if (!state.inode_uses.contains(generation)) co_return kDone;
   InodeUse& use = state.inode_uses.at(generation);
   StateKind kind = use.get_hold_kind();
-  Result<> held = co_await ensure_hold(volume, use, kind, open).capture();
+  Result<> held = co_await ensure_hold(volume, use, kind, open, deadline).capture();
   if (held.error().number == ETXTBSY &&
       (open == nullptr || get_hold_kind(open->options.access) != kind)) {
     // The denial concerns another open, which fails by itself or has lost its hold in an expiry.
     kind = StateKind::kHold;
-    held = co_await ensure_hold(volume, use, kind, open).capture();
+    held = co_await ensure_hold(volume, use, kind, open, deadline).capture();
   }
   Error error = held.error();
   while (use.holds.size() > (use.needs_hold() ? 1 : 0)) {
     if (use.needs_hold()) {
       // With a hold that it needs, the caller has no use for an error.
-      const bool has_fewer_holds = co_await drop_surplus_hold(volume, use, kind);
+      const bool has_fewer_holds = co_await drop_surplus_hold(volume, use, kind, deadline);
       if (!has_fewer_holds && use.needs_hold()) break;
       continue;
     }
-    Task<> release = release_hold(volume, std::move(use.holds.front()), has_released_hold);
+    Task<> release =
+        release_hold(volume, std::move(use.holds.front()), deadline, has_released_hold);
     use.holds.erase(use.holds.begin());
     const Result<> released = co_await release.capture();
     if (!released.ok() && !use.needs_hold()) error = released.error();
@@ -167,9 +155,30 @@ Task<> update_holds_for_open(Volume& volume, uint64_t generation, CheckedOpen* o
   co_return kDone;
 }
 
+// Decrements one of the counts of an InodeUse. Sets `has_released_hold`, unless that is null, if
+// the inode then needs no hold and one was still stored.
+Task<> end_use(Volume& volume, InodeId inode, uint64_t InodeUse::*count,
+               std::optional<Deadline> deadline = std::nullopt, bool* has_released_hold = nullptr) {
+  const auto use = volume.state.inode_uses.find(inode.generation);
+  if (use == volume.state.inode_uses.end() || use->second.*count == 0) {
+    co_return make_errno(EINVAL, "inode is not {}: number={}",
+                         count == &InodeUse::pin_count ? "pinned" : "open", inode.number);
+  }
+  if (--(use->second.*count) > 0) co_return kDone;
+  if (!deadline) deadline = volume.channel.make_deadline();
+  const Result<> updated = co_await update_holds_for_open(volume, inode.generation, nullptr,
+                                                          *deadline, has_released_hold)
+                               .capture();
+  if (updated.ok()) co_return kDone;
+  // A hold that could not be replaced by a plain one would keep causing ETXTBSY.
+  if (count == &InodeUse::execution_count || count == &InodeUse::writer_count)
+    request_repair(volume);
+  co_return updated.error();
+}
+
 // `open` may be null.
 Task<> count_open(Volume& volume, InodeId inode, CheckedOpen* open) {
-  // Key 0 of the mutex is not an inode's.
+  const Deadline deadline = volume.channel.make_deadline();
   if (inode.get_type() == 0) co_return make_errno(ESTALE, "invalid inode: number={}", inode.number);
   const OpenAccess access = open != nullptr ? open->options.access : OpenAccess::kRead;
   InodeUse& use = get_inode_use(volume, inode);
@@ -179,15 +188,22 @@ Task<> count_open(Volume& volume, InodeId inode, CheckedOpen* open) {
         inode.number, use.execution_count, use.writer_count);
   }
   ++(use.*get_open_count_member(access));
-  Result<> opened = co_await update_holds_for_open(volume, inode.generation, open).capture();
+  Result<> opened =
+      co_await update_holds_for_open(volume, inode.generation, open, deadline).capture();
   if (opened.ok() && open != nullptr && !open->attributes) {
     const auto stage = [=](Transaction& transaction) {
       return check_nested_open(transaction, inode, *open);
     };
-    opened = co_await run_transaction(volume, stage).capture();
+    opened = co_await run_transaction(volume, stage, deadline).capture();
   }
   if (opened.ok()) co_return kDone;
-  (void)co_await end_open(volume, inode, access).capture();
+  Task<> close = end_use(volume, inode, get_open_count_member(access), deadline);
+  if (Deadline::clock::now() < deadline && opened.error().number != ETIMEDOUT) {
+    (void)co_await close.capture();
+  } else {
+    // The close queues behind later opens, which can each wait for the same node.
+    volume.state.tasks.start(volume.random() | kMinNonce, std::move(close));
+  }
   co_return opened.error();
 }
 
@@ -215,8 +231,8 @@ void attach_hold(Volume& volume, InodeUse& use, Hold hold) {
   if (use.holds.back().epoch != volume.state.hold_epoch) request_repair(volume);
 }
 
-Task<> update_holds(Volume& volume, uint64_t generation, bool* has_released_hold) {
-  return update_holds_for_open(volume, generation, nullptr, has_released_hold);
+Task<> update_holds(Volume& volume, uint64_t generation) {
+  return update_holds_for_open(volume, generation, nullptr, volume.channel.make_deadline());
 }
 
 Task<> begin_open(Volume& volume, InodeId inode) { return count_open(volume, inode, nullptr); }
@@ -235,10 +251,11 @@ Task<Attributes> begin_checked_open(Volume& volume, InodeId inode, OpenOptions o
 }
 
 Task<> end_open(Volume& volume, InodeId inode, OpenAccess access) {
-  return end_use(volume, inode, get_open_count_member(access), "open");
+  return end_use(volume, inode, get_open_count_member(access));
 }
 
 Task<> end_external_open(Volume& volume, InodeId inode) {
+  const Deadline deadline = volume.channel.make_deadline();
   const auto stage = [=](Transaction& transaction) {
     transaction.omit_fence();
     return read_attributes(transaction, inode);
@@ -248,16 +265,16 @@ Task<> end_external_open(Volume& volume, InodeId inode) {
   // close reads the inode while its own open still counts.
   const bool is_nested = use != volume.state.inode_uses.end() && use->second.open_count > 1;
   Result<Attributes> attributes = Attributes();
-  if (is_nested) attributes = co_await run_transaction(volume, stage).capture();
+  if (is_nested) attributes = co_await run_transaction(volume, stage, deadline).capture();
   bool has_released_hold = false;
-  co_await end_use(volume, inode, &InodeUse::open_count, "open", &has_released_hold);
+  co_await end_use(volume, inode, &InodeUse::open_count, deadline, &has_released_hold);
   if (!is_nested && !has_released_hold) co_await run_transaction(volume, stage);
   if (!attributes.ok()) co_return attributes.error();
   co_return kDone;
 }
 
 Task<> end_pin(Volume& volume, InodeId inode) {
-  return end_use(volume, inode, &InodeUse::pin_count, "pinned");
+  return end_use(volume, inode, &InodeUse::pin_count);
 }
 
 Task<> finish_removal(Volume& volume, InodeId inode, Hold hold) {

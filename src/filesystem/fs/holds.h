@@ -11,9 +11,8 @@ uint64_t InodeUse::*get_open_count_member(OpenAccess access);
 InodeUse& get_inode_use(Volume& volume, InodeId inode);
 // Adds a committed hold to its InodeUse.
 void attach_hold(Volume& volume, InodeUse& use, Hold hold);
-// Creates and releases holds, until the inode has the one that its InodeUse needs, or none. Sets
-// `has_released_hold`, unless that is null, if it needs none and one was still stored.
-Task<> update_holds(Volume& volume, uint64_t generation, bool* has_released_hold = nullptr);
+// Creates and releases holds, until the inode has the one that its InodeUse needs, or none.
+Task<> update_holds(Volume& volume, uint64_t generation);
 
 Task<> begin_open(Volume& volume, InodeId inode);
 // See MountInterface::open_inode.

@@ -59,18 +59,23 @@ void handle_own_expiry(Volume& volume, ClientId id) {
       if (!locks.ranges.empty()) state.lost_owners.insert(key);
     }
   }
-  if (id == state.id) ++state.hold_epoch;
+  if (id == state.id) {
+    ++state.hold_epoch;
+    state.expired_nonces.insert(id.nonce);
+  }
   forget_record(state, id);
   request_repair(volume);
 }
 
-Task<> raise_heartbeat_count(Volume& volume, ClientId id) {
+Task<> raise_heartbeat_count(Volume& volume, ClientId id,
+                             std::optional<Deadline> deadline = std::nullopt) {
   if (id == ClientId()) co_return kDone;
   Minitransaction items = make_record_compare(id, view_bytes(id));
   items.add(get_node_id(id.address),
             get_offset(id.address) + offsetof(ClientRecord, heartbeat_count), 1);
   Channel& channel = volume.durable_channel;
-  const TransactionResult result = co_await channel.execute(items, channel.make_deadline());
+  const TransactionResult result =
+      co_await channel.execute(items, deadline.value_or(channel.make_deadline()));
   if (!result.committed) handle_own_expiry(volume, id);
   co_return kDone;
 }
@@ -116,9 +121,15 @@ Task<ClientId> create_client_record(Transaction& transaction, NodeId node_id) {
   co_return record.id;
 }
 
-Task<ClientId> run_record_creation(Volume& volume, NodeId node_id) {
-  return run_transaction(
-      volume, [=](Transaction& transaction) { return create_client_record(transaction, node_id); });
+Task<ClientId> run_record_creation(Volume& volume, NodeId node_id, Deadline deadline) {
+  const auto stage = [=](Transaction& transaction) {
+    return create_client_record(transaction, node_id);
+  };
+  const Result<ClientId> id = co_await run_transaction(volume, stage, deadline).capture();
+  // The update that needs the record has not been sent, and an unused record expires.
+  if (id.error().number == EINPROGRESS) co_return Error{ETIMEDOUT, id.error().message};
+  if (!id.ok()) co_return id.error();
+  co_return *id;
 }
 
 void start_heartbeats(Volume& volume, ClientId id) {
@@ -135,19 +146,23 @@ Task<bool> probe_record(Volume& volume, ClientId id) {
   co_return result.status.ok();
 }
 
-Task<ClientRecord> read_client_record(Volume& volume, ClientId id) {
+Task<ClientRecord> read_client_record(Volume& volume, ClientId id,
+                                      std::optional<Deadline> deadline = std::nullopt) {
   if (!volume.geometry[Table::kStates].contains(id.address)) co_return ClientRecord();
   if (!volume.channel.contains(id.address)) {
     co_return make_errno(EIO, "client record is on an unknown node: address={:#x}", id.address);
   }
   Channel& channel = volume.durable_channel;
-  const Bytes bytes = co_await channel.read(id.address, kStateBytes, channel.make_deadline());
+  const Bytes bytes =
+      co_await channel.read(id.address, kStateBytes, deadline.value_or(channel.make_deadline()));
   co_return parse_bytes<ClientRecord>(bytes);
 }
 
 // Has no effect if the stored record differs from `record`.
 Task<> expire_client(Volume& volume, ClientRecord record) {
   Minitransaction items = make_record_removal(volume, record.id, view_bytes(record));
+  const Address mark = get_expiry_mark_address(get_node_id(record.id.address));
+  items.add(get_node_id(mark), get_offset(mark), static_cast<int64_t>(volume.random() | 1));
   const bool fences_all_nodes = record.uses_fences == 1;
   std::vector<NodeId> node_ids(FencedNodes::kBitCount);
   std::iota(node_ids.begin(), node_ids.end(), 0);
@@ -185,7 +200,7 @@ Task<> expire_if_unresponsive(Volume& volume, ClientId id) {
 // Reads the fence of `node_id` into ClientState::fences, or detects this client's expiry.
 Task<> read_fence(Volume& volume, NodeId node_id, Deadline deadline) {
   ClientState& state = volume.state;
-  while (!state.is_registered()) co_await register_client(volume, node_id);
+  while (!state.is_registered()) co_await register_client(volume, node_id, deadline);
   const ClientId id = state.get_lock_id();
   Minitransaction items = make_record_compare(id, view_bytes(id));
   items.read(node_id, get_offset(get_fence_address(node_id)), sizeof(uint64_t));
@@ -205,27 +220,41 @@ Task<> read_fence(Volume& volume, NodeId node_id, Deadline deadline) {
 
 }  // namespace
 
-Task<ClientId> register_client(Volume& volume, NodeId node_id) {
+Task<ClientId> register_client(Volume& volume, NodeId node_id, Deadline deadline) {
+  constexpr Duration kPollDelay = std::chrono::milliseconds(1);
   ClientState& state = volume.state;
-  const KeyedMutex::Guard guard = co_await state.hold_mutex.acquire(0);
+  // Concurrent calls share one registration, unless its node does not answer.
+  for (Duration waited = {};
+       state.id == ClientId() && state.registration_count > 0 && waited < kProbeTimeout;
+       waited += kPollDelay) {
+    co_await volume.channel.sleep_for(kPollDelay);
+  }
   if (state.id != ClientId()) co_return state.id;
-  const ClientId id = co_await run_record_creation(volume, node_id);
+  ++state.registration_count;
+  const absl::Cleanup end_registration = [&state] { --state.registration_count; };
+  const KeyedMutex::Guard guard = co_await state.registration_mutex.acquire(node_id);
+  if (state.id != ClientId()) co_return state.id;
+  const ClientId id = co_await run_record_creation(volume, node_id, deadline);
+  if (state.id != ClientId()) {
+    volume.channel.start_background_task(id.nonce, remove_own_record(volume, id));
+    co_return state.id;
+  }
   state.id = id;
   if (volume.options.ack == Acknowledgment::kDurable) state.durable_id = id;
   start_heartbeats(volume, id);
   co_return id;
 }
 
-Task<ClientId> register_client_durably(Volume& volume, NodeId node_id) {
+Task<ClientId> register_client_durably(Volume& volume, NodeId node_id, Deadline deadline) {
   while (true) {
-    const ClientId id = co_await register_client(volume, node_id);
+    const ClientId id = co_await register_client(volume, node_id, deadline);
     if (id == volume.state.durable_id) co_return id;
-    co_await raise_heartbeat_count(volume, id);
+    co_await raise_heartbeat_count(volume, id, deadline);
     if (id == volume.state.id) volume.state.durable_id = id;
   }
 }
 
-Task<ClientId> register_lock_client(Volume& volume, NodeId node_id) {
+Task<ClientId> register_lock_client(Volume& volume, NodeId node_id, Deadline deadline) {
   ClientState& state = volume.state;
   const ClientId old_id = state.get_lock_id();
   const auto can_replace_record = [&] {
@@ -236,7 +265,7 @@ Task<ClientId> register_lock_client(Volume& volume, NodeId node_id) {
   if (state.is_registered() && old_node_id != node_id && can_replace_record()) {
     const bool is_available = co_await probe_record(volume, old_id);
     if (!is_available && can_replace_record()) {
-      const ClientId id = co_await run_record_creation(volume, node_id);
+      const ClientId id = co_await run_record_creation(volume, node_id, deadline);
       if (can_replace_record()) {
         // An earlier separate record gets no more heartbeats, so a sweeper expires it.
         state.separate_lock_id = id;
@@ -248,7 +277,7 @@ Task<ClientId> register_lock_client(Volume& volume, NodeId node_id) {
     }
   }
   if (state.is_registered()) co_return state.get_lock_id();
-  co_return co_await register_client(volume, node_id);
+  co_return co_await register_client(volume, node_id, deadline);
 }
 
 Task<> send_heartbeat(Volume& volume) { return raise_heartbeat_count(volume, volume.state.id); }
@@ -271,14 +300,15 @@ Task<uint64_t> load_fence(Volume& volume, NodeId node_id, Deadline deadline) {
   co_return make_lost_locks_error(volume);
 }
 
-Task<> fence_unknown_updates(Volume& volume) {
+Task<> fence_unknown_updates(Volume& volume, std::optional<Deadline> deadline) {
   auto& counts = volume.state.unknown_update_counts;
   while (!counts.empty()) {
     const NodeId node_id = counts.begin()->first;
     const uint64_t count = counts.begin()->second;
     Minitransaction items;
     items.add(node_id, get_offset(get_fence_address(node_id)), 1);
-    co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+    co_await volume.durable_channel.execute(
+        items, deadline.value_or(volume.durable_channel.make_deadline()));
     if (counts.contains(node_id) && counts.at(node_id) == count) counts.erase(node_id);
   }
   co_return kDone;
@@ -292,8 +322,8 @@ Error make_lost_locks_error(const Volume& volume) {
                     volume.options.client_timeout / std::chrono::milliseconds(1));
 }
 
-Task<bool> is_client_alive(Volume& volume, ClientId id) {
-  const ClientRecord record = co_await read_client_record(volume, id);
+Task<bool> is_client_alive(Volume& volume, ClientId id, std::optional<Deadline> deadline) {
+  const ClientRecord record = co_await read_client_record(volume, id, deadline);
   co_return id != ClientId() && record.id == id;
 }
 

@@ -13,12 +13,12 @@ namespace minitx::fs {
 
 // Returns this client's id. If it has none, creates its record on `node_id`. A rollback can undo
 // that before the client's first lock, which has the effect of an expiry.
-Task<ClientId> register_client(Volume& volume, NodeId node_id);
+Task<ClientId> register_client(Volume& volume, NodeId node_id, Deadline deadline);
 // Like register_client, but no rollback undoes the record.
-Task<ClientId> register_client_durably(Volume& volume, NodeId node_id);
+Task<ClientId> register_client_durably(Volume& volume, NodeId node_id, Deadline deadline);
 // Like register_client, for a lock on `node_id`. If the client has no lock and the node of its
 // record is unavailable, its locks get a separate record on `node_id`, which expires independently.
-Task<ClientId> register_lock_client(Volume& volume, NodeId node_id);
+Task<ClientId> register_lock_client(Volume& volume, NodeId node_id, Deadline deadline);
 // Detects it if this client has expired.
 Task<> send_heartbeat(Volume& volume);
 // Frees this client's records. Precondition: no operation is in flight.
@@ -28,11 +28,12 @@ Task<> unregister_client(Volume& volume);
 Task<uint64_t> load_fence(Volume& volume, NodeId node_id, Deadline deadline);
 // Changes the fences of the updates whose outcome is unknown, so that none can commit afterwards.
 // Must precede each release of a lock of this client.
-Task<> fence_unknown_updates(Volume& volume);
+Task<> fence_unknown_updates(Volume& volume, std::optional<Deadline> deadline = std::nullopt);
 Error make_lost_locks_error(const Volume& volume);
 
 // Returns false if the client has ended or expired, which is final.
-Task<bool> is_client_alive(Volume& volume, ClientId id);
+Task<bool> is_client_alive(Volume& volume, ClientId id,
+                           std::optional<Deadline> deadline = std::nullopt);
 // Starts a task with the key `id.nonce` that ends once the client sends a heartbeat, or expires it.
 void watch_client(Volume& volume, ClientId id);
 

@@ -35,8 +35,10 @@ std::optional<Error> check_lock(const FileLock& lock) {
 
 // Returns the first of `locks` that conflicts with `request` by the owner of `token`, and erases
 // the abandoned ones that precede it.
-Task<std::optional<FileLock>> find_conflict(Volume& volume, std::vector<StoredReference>& locks,
-                                            uint64_t token, const FileLock& request) {
+Task<std::optional<FileLock>> find_conflict(Transaction& transaction,
+                                            std::vector<StoredReference>& locks, uint64_t token,
+                                            const FileLock& request) {
+  Volume& volume = transaction.get_volume();
   const auto is_conflict = [&](const StoredReference& lock) {
     return lock.reference.token != token && are_conflicting(decode_lock(lock.reference), request);
   };
@@ -44,7 +46,7 @@ Task<std::optional<FileLock>> find_conflict(Volume& volume, std::vector<StoredRe
     const auto found = std::find_if(locks.begin(), locks.end(), is_conflict);
     if (found == locks.end()) co_return std::nullopt;
     const Reference holder = found->reference;
-    const bool is_released = co_await is_abandoned(volume, holder);
+    const bool is_released = co_await is_abandoned(volume, holder, transaction.get_deadline());
     if (!is_released) {
       for (const StoredReference& lock : locks) {
         if (is_conflict(lock)) watch_client(volume, lock.reference.client);
@@ -86,12 +88,14 @@ Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& hold
   Volume& volume = transaction.get_volume();
   transaction.require_durable_result();
   transaction.mark_as_lock_change();
-  if (!holder.ranges.empty()) co_await fence_unknown_updates(volume);
+  if (!holder.ranges.empty()) co_await fence_unknown_updates(volume, transaction.get_deadline());
   const Inode inode = co_await load_referable_inode(transaction, id);
-  const ClientId client = co_await register_lock_client(volume, id.get_node_id());
+  const ClientId client =
+      co_await register_lock_client(volume, id.get_node_id(), transaction.get_deadline());
   const std::vector<StoredReference> locks = co_await load_locks(transaction, id, inode);
   std::vector<StoredReference> kept = locks;
-  const std::optional<FileLock> conflict = co_await find_conflict(volume, kept, token, request);
+  const std::optional<FileLock> conflict =
+      co_await find_conflict(transaction, kept, token, request);
   if (conflict) {
     co_return make_errno(EAGAIN, "range is locked: inode_number={} first_offset={} last_offset={}",
                          id.number, conflict->first_offset, conflict->last_offset);
@@ -135,7 +139,7 @@ Task<std::optional<FileLock>> read_conflict(Transaction& transaction, InodeId id
                                             const FileLock& request) {
   const Inode inode = co_await load_inode(transaction, id);
   std::vector<StoredReference> locks = co_await load_locks(transaction, id, inode);
-  const auto conflict = co_await find_conflict(transaction.get_volume(), locks, token, request);
+  const auto conflict = co_await find_conflict(transaction, locks, token, request);
   co_await transaction.commit();
   co_return conflict;
 }
@@ -168,7 +172,8 @@ Task<> repeat_unlock(Volume& volume, InodeId inode, uint64_t token) {
 }
 
 // Precondition: the caller holds the inode's key of ClientState::lock_mutex.
-Task<> apply_request(Volume& volume, InodeId inode, FileLock lock, Attributes* attributes) {
+Task<> apply_request(Volume& volume, InodeId inode, FileLock lock, Attributes* attributes,
+                     Deadline deadline) {
   if (auto error = check_lock(lock)) co_return *error;
   ClientState& state = volume.state;
   const OwnerKey key = get_owner_key(inode, lock);
@@ -184,7 +189,7 @@ Task<> apply_request(Volume& volume, InodeId inode, FileLock lock, Attributes* a
   };
   Result<> stored = kDone;
   if (state.lost_owners.empty()) {
-    stored = co_await run_transaction(volume, stage).capture();
+    stored = co_await run_transaction(volume, stage, deadline).capture();
   } else {
     stored = make_lost_locks_error(volume);
   }
@@ -212,14 +217,17 @@ Task<> apply_request(Volume& volume, InodeId inode, FileLock lock, Attributes* a
 }
 
 Task<> poll_once(Volume& volume, InodeId inode, FileLock lock, Attributes* attributes) {
+  const Deadline deadline = volume.channel.make_deadline();
   // One guard covers both steps, so the unlock cannot undo a grant to another waiter of the owner.
   const KeyedMutex::Guard guard = co_await volume.state.lock_mutex.acquire(inode.generation);
-  const Result<> locked = co_await apply_request(volume, inode, lock, attributes).capture();
+  const Result<> locked =
+      co_await apply_request(volume, inode, lock, attributes, deadline).capture();
   if (locked.ok()) co_return kDone;
   // Otherwise two owners that both convert a shared lock would wait for each other.
   if (locked.error().number == EAGAIN && lock.kind != LockKind::kRange) {
     lock.mode = LockMode::kUnlocked;
-    const Result<> unlocked = co_await apply_request(volume, inode, lock, nullptr).capture();
+    const Result<> unlocked =
+        co_await apply_request(volume, inode, lock, nullptr, deadline).capture();
     if (!unlocked.ok()) co_return unlocked.error();
   }
   co_return locked.error();
@@ -228,14 +236,17 @@ Task<> poll_once(Volume& volume, InodeId inode, FileLock lock, Attributes* attri
 }  // namespace
 
 Task<> change_lock(Volume& volume, InodeId inode, FileLock lock, Attributes* attributes) {
+  const Deadline deadline = volume.channel.make_deadline();
   const KeyedMutex::Guard guard = co_await volume.state.lock_mutex.acquire(inode.generation);
-  const Result<> changed = co_await apply_request(volume, inode, lock, attributes).capture();
+  const Result<> changed =
+      co_await apply_request(volume, inode, lock, attributes, deadline).capture();
   if (!changed.ok()) co_return changed.error();
   co_return kDone;
 }
 
 Task<> restore_locks(Volume& volume, OwnerKey key) {
   ClientState& state = volume.state;
+  const Deadline deadline = volume.channel.make_deadline();
   const KeyedMutex::Guard guard = co_await state.lock_mutex.acquire(std::get<0>(key));
   if (!state.locks.contains(key) || state.lost_owners.contains(key)) co_return kDone;
   OwnerLocks& owner = state.locks.at(key);
@@ -243,10 +254,22 @@ Task<> restore_locks(Volume& volume, OwnerKey key) {
   const auto stage = [&](Transaction& transaction) {
     return store_ranges(transaction, owner.inode, owner, unlock, owner.ranges);
   };
-  const Result<> stored = co_await run_transaction(volume, stage).capture();
+  const Result<> stored = co_await run_transaction(volume, stage, deadline).capture();
   if (!stored.ok()) co_return stored.error();
   owner.stored_version = owner.version;
   co_return kDone;
+}
+
+Task<> drop_locks(Volume& volume, OwnerKey key) {
+  ClientState& state = volume.state;
+  const KeyedMutex::Guard guard = co_await state.lock_mutex.acquire(std::get<0>(key));
+  const auto owner = state.locks.extract(key);
+  if (owner.empty()) co_return kDone;
+  const auto stage = [&](Transaction& transaction) {
+    return remove_abandoned_locks(transaction, owner.mapped().inode,
+                                  owner.mapped().token.get_value());
+  };
+  co_return co_await run_transaction(volume, stage);
 }
 
 Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
@@ -278,13 +301,14 @@ Task<> poll_for_lock(Volume& volume, InodeId inode, FileLock lock,
 Task<std::optional<FileLock>> find_lock_conflict(Volume& volume, InodeId inode, FileLock lock) {
   if (auto error = check_lock(lock)) co_return *error;
   ClientState& state = volume.state;
+  const Deadline deadline = volume.channel.make_deadline();
   const KeyedMutex::Guard guard = co_await state.lock_mutex.acquire(inode.generation);
   const OwnerKey key = get_owner_key(inode, lock);
   const uint64_t token = state.locks.contains(key) ? state.locks.at(key).token.get_value() : 0;
   const auto stage = [&](Transaction& transaction) {
     return read_conflict(transaction, inode, token, lock);
   };
-  const auto conflict = co_await run_transaction(volume, stage).capture();
+  const auto conflict = co_await run_transaction(volume, stage, deadline).capture();
   if (!conflict.ok()) co_return conflict.error();
   co_return *conflict;
 }

@@ -16,5 +16,7 @@ Task<std::optional<FileLock>> find_lock_conflict(Volume& volume, InodeId inode, 
 
 // Stores the ranges of an owner again, after a change whose outcome is unknown.
 Task<> restore_locks(Volume& volume, OwnerKey key);
+// Forgets an owner and removes its stored ranges. Unlike an unlock, it needs no client record.
+Task<> drop_locks(Volume& volume, OwnerKey key);
 
 }  // namespace minitx::fs

@@ -50,8 +50,11 @@ bool is_known_to_be_stale(Transaction& transaction, const Binding& binding) {
 
 // Fails with ERESTART if the inode may have lost `name`. Precondition: `transaction` is empty.
 Task<Attributes> read_bound_inode(Transaction& transaction, HashedName name, Binding binding) {
+  transaction.set_guessed_node(transaction.get_attempt_index() == 0 &&
+                               binding.target.get_node_id() != name.directory.get_node_id());
   const Result<Inode> inode = co_await commit_and_read_inode(transaction, binding.target).capture();
-  if (!inode.ok() && inode.error().number != ESTALE) co_return inode.error();
+  if (!inode.ok() && inode.error().number != ESTALE && inode.error().number != ERESTART)
+    co_return inode.error();
   if (inode.ok() && !inode->is_unlinked() && find_binding(transaction, name) == binding &&
       make_binding(binding.target, *inode) == binding) {
     co_return make_attributes(get_inode_address(binding.target), *inode);

@@ -119,7 +119,7 @@ Task<Attributes> MountInterface::set_attributes(InodeId inode, AttributeChanges 
                                                 UpdateOptions options) const {
   return collect_attributes(
       [=, volume = volume_, options = std::move(options)](Attributes* result) mutable {
-        return run_partial_changes(*volume, [&, result](Transaction& transaction) {
+        return run_content_steps(*volume, inode, [&, result](Transaction& transaction) {
           return change_attributes_in_steps(transaction, inode, changes, options, result);
         });
       });

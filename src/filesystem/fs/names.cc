@@ -37,7 +37,8 @@ Task<UnlinkedInode> drop_last_link(Transaction& transaction, InodeId id, const I
     if (is_freed) co_return std::nullopt;
   }
   ClientId client;
-  if (is_used_here) client = co_await register_client(volume, id.get_node_id());
+  if (is_used_here)
+    client = co_await register_client(volume, id.get_node_id(), transaction.get_deadline());
   Hold hold = co_await create_hold(transaction, get_inode_address(id), client);
   transaction.write(MINITX_INODE_FIELD(id, link_count), view_bytes(uint32_t{0}));
   add_to_reference_count(transaction, id, 1);
@@ -144,7 +145,8 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
   }
   std::optional<Hold> hold;
   if (options.opens_inode) {
-    const ClientId client = co_await register_client(volume, get_node_id(address));
+    const ClientId client =
+        co_await register_client(volume, get_node_id(address), transaction.get_deadline());
     hold = co_await create_hold(transaction, address, client, get_hold_kind(access));
     if (const int32_t weight = get_execution_weight(get_hold_kind(access)); weight != 0) {
       inode.extension = {.execution_count = weight};

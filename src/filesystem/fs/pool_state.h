@@ -26,6 +26,8 @@ struct OwnAllocation {
   PoolId pool;
   BlockRun run;
   Token token;
+  // The arguments of each publication of it whose outcome is unknown; see encode_publication.
+  absl::flat_hash_set<Bytes> unknown_publications;
 };
 
 struct PoolState {

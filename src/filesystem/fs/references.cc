@@ -33,6 +33,18 @@ Task<bool> free_contents(Transaction& transaction, InodeId id, const Inode& inod
   co_return !stop_index;
 }
 
+// For a transaction that removes the reference at `address`, which may be the inode's last one.
+void free_gap_map_on_commit(Transaction& transaction, InodeId id, const Inode& inode,
+                            Address address) {
+  if (id.get_type() != S_IFREG || id.is_external()) return;
+  if (inode.pointers.back() != 0) {
+    transaction.start_on_commit(address, free_unused_gap_map(transaction.get_volume(), id));
+  } else {
+    transaction.expect(MINITX_INODE_FIELD(id, pointers).get_element(inode.pointers.size() - 1),
+                       view_bytes(inode.pointers.back()));
+  }
+}
+
 // Returns false if the hold remains, because the inode has more blocks to free.
 Task<bool> remove_hold(Transaction& transaction, const StoredReference& hold, InodeId id,
                        const Inode& inode) {
@@ -43,13 +55,7 @@ Task<bool> remove_hold(Transaction& transaction, const StoredReference& hold, In
   } else {
     add_to_reference_count(transaction, id, -1);
     count_removed_hold(transaction, id, hold.reference.kind);
-    const bool can_have_gap_map = id.get_type() == S_IFREG && !id.is_external();
-    if (can_have_gap_map && inode.pointers.back() != 0) {
-      transaction.start_on_commit(hold.address, free_unused_gap_map(transaction.get_volume(), id));
-    } else if (can_have_gap_map) {
-      transaction.expect(MINITX_INODE_FIELD(id, pointers).get_element(inode.pointers.size() - 1),
-                         view_bytes(inode.pointers.back()));
-    }
+    free_gap_map_on_commit(transaction, id, inode, hold.address);
   }
   free_state_record(transaction, hold.address);
   co_return true;
@@ -257,6 +263,8 @@ Task<> store_locks(Transaction& transaction, InodeId id, const Inode& inode,
     transaction.start_on_commit(removed.back(), release_reference(volume, {removed.back(), hold}));
     removed.pop_back();
     ++count_change;
+  } else if (!removed.empty() && first_index == 0) {
+    free_gap_map_on_commit(transaction, id, inode, removed.back());
   }
   for (const Address address : removed) free_state_record(transaction, address);
   add_to_reference_count(transaction, id, count_change);
@@ -282,17 +290,20 @@ Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode) 
   co_return true;
 }
 
-Task<> release_reference(Volume& volume, StoredReference stored, bool* has_existed) {
-  return run_until_complete(volume, [=](Transaction& transaction) {
+Task<> release_reference(Volume& volume, StoredReference stored, std::optional<Deadline> deadline,
+                         bool* has_existed) {
+  const auto stage = [=](Transaction& transaction) {
     return remove_reference(transaction, stored, has_existed);
-  });
+  };
+  return run_until_complete(volume, stage, deadline);
 }
 
-Task<bool> release_replaced_hold(Volume& volume, StoredReference hold,
-                                 StoredReference replacement) {
-  return run_transaction(volume, [=](Transaction& transaction) {
+Task<bool> release_replaced_hold(Volume& volume, StoredReference hold, StoredReference replacement,
+                                 Deadline deadline) {
+  const auto stage = [=](Transaction& transaction) {
     return remove_replaced_hold(transaction, hold, replacement);
-  });
+  };
+  return run_transaction(volume, stage, deadline);
 }
 
 }  // namespace minitx::fs

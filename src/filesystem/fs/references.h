@@ -42,9 +42,12 @@ Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode);
 
 // Removes a hold, or all locks of one owner, unless that has happened. Frees the inode if it has no
 // name and no other reference. Sets `has_existed`, unless that is null, if it finds the reference.
-Task<> release_reference(Volume& volume, StoredReference stored, bool* has_existed = nullptr);
+Task<> release_reference(Volume& volume, StoredReference stored,
+                         std::optional<Deadline> deadline = std::nullopt,
+                         bool* has_existed = nullptr);
 // Like release_reference, but durable, and only while `replacement`, another hold on the inode,
 // exists. Returns false if it does not, for example after a rollback.
-Task<bool> release_replaced_hold(Volume& volume, StoredReference hold, StoredReference replacement);
+Task<bool> release_replaced_hold(Volume& volume, StoredReference hold, StoredReference replacement,
+                                 Deadline deadline);
 
 }  // namespace minitx::fs

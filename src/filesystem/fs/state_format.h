@@ -14,6 +14,11 @@ namespace minitx::fs {
 // In the first group of each node. It changes when a client expires that used the node under a
 // lock.
 constexpr Address get_fence_address(NodeId node_id) { return get_group_address(node_id, 0) + 256; }
+// In the first group of each node. The expiry of a client whose record was on the node adds a
+// random number, and the sweeper clears the word once it has released that client's references.
+constexpr Address get_expiry_mark_address(NodeId node_id) {
+  return get_group_address(node_id, 0) + 248;
+}
 // The client that searches for abandoned references keeps changing this word.
 inline constexpr Address kSweeperHeartbeatAddress = kSuperblockAddress + 128;
 // The sweeper reads this many of each node's first groups every few seconds. Client records and

@@ -195,6 +195,26 @@ Task<> sweep_node(Volume& volume, NodeId node_id, std::shared_ptr<LiveClients> l
   co_return kDone;
 }
 
+// Has no effect if another client has expired since the read of `mark`.
+Task<> clear_expiry_mark(Volume& volume, NodeId node_id, uint64_t mark) {
+  const uint64_t offset = get_offset(get_expiry_mark_address(node_id));
+  Minitransaction items;
+  items.compare(node_id, offset, view_bytes(mark)).write(node_id, offset, view_bytes(uint64_t{0}));
+  co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  co_return kDone;
+}
+
+// The client that has expired another one can exit before the end of its own sweep.
+Task<> check_expiry_mark(Volume& volume, NodeId node_id) {
+  Channel& channel = volume.durable_channel;
+  const Bytes bytes = co_await channel.read(get_expiry_mark_address(node_id), sizeof(uint64_t),
+                                            channel.make_deadline());
+  const auto mark = parse_bytes<uint64_t>(bytes);
+  if (mark != 0 && std::exchange(volume.state.expiry_marks[node_id], mark) != mark)
+    request_expiry_sweep(volume);
+  co_return kDone;
+}
+
 // Each node has a task of its own, so that an unavailable one delays no other.
 Task<> run_expiry_sweeps(Volume& volume) {
   absl::flat_hash_set<NodeId> pending_node_ids;
@@ -213,6 +233,8 @@ Task<> run_expiry_sweeps(Volume& volume) {
     co_await volume.durable_channel.sleep_for(volume.options.client_timeout / kStepsPerTimeout);
     tasks.erase_finished_tasks();
   }
+  for (const auto& [node_id, mark] : std::exchange(volume.state.expiry_marks, {}))
+    volume.state.tasks.start(mark | kMinNonce, clear_expiry_mark(volume, node_id, mark));
   co_return kDone;
 }
 
@@ -220,6 +242,8 @@ Task<> run_expiry_sweeps(Volume& volume) {
 // previous scan, and finishes the removals there. Replaces `heartbeat_counts`.
 Task<> scan_watched_groups(Volume& volume, NodeId node_id, HeartbeatCounts& heartbeat_counts) {
   Cycle cycle = make_node_cycle(volume, node_id, kWatchedGroupCount);
+  if (cycle.remaining_groups.empty()) co_return kDone;
+  co_await check_expiry_mark(volume, node_id);
   const std::vector<Unit> units =
       co_await read_used_units(volume, Table::kStates, cycle.remaining_groups, cycle);
   const HeartbeatCounts previous_counts = std::exchange(heartbeat_counts, {});
@@ -392,14 +416,19 @@ Task<> sweep_executions(Volume& volume, InodeId id) {
 
 Task<> release_everything(Volume& volume) {
   ClientState& state = volume.state;
-  while (!state.locks.empty()) {
-    const auto& [key, locks] = *state.locks.begin();
-    const FileLock unlock = {.kind = std::get<LockKind>(key), .owner = std::get<2>(key)};
-    (void)co_await change_lock(volume, locks.inode, unlock).capture();
+  // Like an unlock, the unregistration follows the durability of the updates under the locks.
+  if (!state.locks.empty() && volume.options.ack == Acknowledgment::kEarly)
+    (void)co_await volume.channel.sync().capture();
+  std::vector<OwnerKey> owner_keys;
+  for (auto& [key, owner] : state.locks) {
+    owner.ranges.clear();
+    owner_keys.push_back(key);
   }
-  // This abandons all holds at once, in case the time ends before each is released.
+  state.lost_owners.clear();
+  // This abandons all locks and holds at once, in case the time ends before each is released.
   const uint64_t unregistration_key = (state.id.nonce | kMinNonce) ^ 2;
   state.tasks.start(unregistration_key, unregister_client(volume));
+  for (const OwnerKey& key : owner_keys) (void)co_await drop_locks(volume, key).capture();
   for (auto& [generation, use] : state.inode_uses)
     use.pin_count = use.open_count = use.execution_count = use.writer_count = 0;
   const std::vector<uint64_t> generations = list_held_generations(state);
@@ -415,13 +444,13 @@ Task<> release_everything(Volume& volume) {
 
 }  // namespace
 
-Task<bool> is_abandoned(Volume& volume, Reference reference) {
+Task<bool> is_abandoned(Volume& volume, Reference reference, std::optional<Deadline> deadline) {
   if (volume.state.owns_record(reference.client) || reference.client == ClientId()) {
     if (volume.state.tokens.contains(reference.token)) co_return false;
-    if (reference.is_lock()) co_await fence_unknown_updates(volume);
+    if (reference.is_lock()) co_await fence_unknown_updates(volume, deadline);
     co_return true;
   }
-  const bool is_alive = co_await is_client_alive(volume, reference.client);
+  const bool is_alive = co_await is_client_alive(volume, reference.client, deadline);
   co_return !is_alive;
 }
 

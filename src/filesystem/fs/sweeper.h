@@ -11,7 +11,8 @@
 namespace minitx::fs {
 
 // Returns whether any client may release `reference`. The answer true is final.
-Task<bool> is_abandoned(Volume& volume, Reference reference);
+Task<bool> is_abandoned(Volume& volume, Reference reference,
+                        std::optional<Deadline> deadline = std::nullopt);
 
 // Lets this client become the sweeper whenever no other one is.
 Task<> start_sweeper(Volume& volume);

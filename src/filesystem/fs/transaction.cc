@@ -13,6 +13,9 @@ namespace {
 constexpr uint32_t kMaxLostClaimCount = 3;
 constexpr uint32_t kMaxFailedAllocationCount = 2;
 constexpr uint32_t kMaxSearchDelayExponent = 9;
+// See Transaction::get_guess_deadline. A lookup can need two such waits.
+constexpr Duration kGuessTimeout = std::chrono::seconds(1);
+constexpr int kGuessesPerTimeout = 4;
 
 // Inodes and blocks then come from a random node. A nearly full node always shows a few units that
 // were just freed, and every client then searches its bitmaps and tries the same ones.
@@ -113,8 +116,34 @@ void Transaction::correct_field(Field field, ByteView actual) {
 }
 
 Task<ByteView> Transaction::fetch(Address object, size_t length) {
-  Bytes bytes = co_await volume_.channel.read(object, length, deadline_);
-  co_return store(object, std::move(bytes));
+  const Deadline deadline = get_guess_deadline(get_node_id(object));
+  Result<Bytes> bytes = co_await volume_.channel.read(object, length, deadline).capture();
+  if (bytes.error().number == ETIMEDOUT && deadline < deadline_) co_return drop_guesses();
+  if (!bytes.ok()) co_return bytes.error();
+  co_return store(object, *std::move(bytes));
+}
+
+Deadline Transaction::get_guess_deadline(NodeId node_id) const {
+  const auto is_elsewhere = [=](const auto& item) { return item.node_id != node_id; };
+  if (history_.has_dropped_guesses ||
+      (!has_guessed_node_ && std::ranges::none_of(items_.get_items(), is_elsewhere))) {
+    return deadline_;
+  }
+  const Duration timeout = std::min(kGuessTimeout, volume_.options.timeout / kGuessesPerTimeout);
+  return std::min(deadline_, Deadline::clock::now() + timeout);
+}
+
+Error Transaction::drop_guesses() {
+  for (const Guard& guard : guards_) {
+    if (guard.kind != Guard::Kind::kField && guard.kind != Guard::Kind::kIdentity &&
+        guard.kind != Guard::Kind::kGuess) {
+      continue;
+    }
+    volume_.cache.erase(guard.key);
+    history_.has_dropped_guesses = true;
+  }
+  if (!claims_.empty()) volume_.free_space.distrust_substitutes();
+  return make_restart();
 }
 
 Task<ByteView> Transaction::load(Address object, size_t length) {
@@ -324,12 +353,19 @@ Task<TransactionResult> Transaction::commit() {
   if (is_fence_missing()) co_await append_fence_compare();
   Cancellation* cancellation = nullptr;
   if (is_cancellable_) cancellation = co_await CancellationAwaiter();
-  Channel::Exchange exchange = volume_.channel.send(items_, deadline_, ack_, cancellation);
+  const Deadline send_deadline = get_guess_deadline(items_.get_items()[0].node_id);
+  Channel::Exchange exchange = volume_.channel.send(items_, send_deadline, ack_, cancellation);
   TransactionResult result = co_await exchange;
   if (!result.status.ok()) {
     auto recovered =
-        co_await volume_.channel.recover_result(result, items_, deadline_, ack_, cancellation)
+        co_await volume_.channel
+            .recover_result(result, items_, deadline_, ack_, cancellation, send_deadline)
             .capture();
+    const int error_number = recovered.error().number;
+    if (send_deadline < deadline_ && (error_number == ETIMEDOUT || error_number == EINPROGRESS)) {
+      const Error restart = drop_guesses();
+      if (error_number == ETIMEDOUT) co_return restart;
+    }
     if (recovered.error().number == EINPROGRESS) record_unknown_outcome();
     if (!recovered.ok()) co_return recovered.error();
     result = *std::move(recovered);
@@ -352,8 +388,12 @@ Task<> Transaction::confirm_error(Error error) {
     // them.
     if (!history_.deferred_compares.empty()) co_await append_deferred_compares();
     if (is_fence_missing()) co_await append_fence_compare();
-    const TransactionResult result = co_await volume_.channel.execute(items_, deadline_, ack_);
-    if (!result.committed) co_return co_await handle_failure(result);
+    const Deadline deadline = get_guess_deadline(items_.get_items()[0].node_id);
+    const Result<TransactionResult> result =
+        co_await volume_.channel.execute(items_, deadline, ack_).capture();
+    if (result.error().number == ETIMEDOUT && deadline < deadline_) co_return drop_guesses();
+    if (!result.ok()) co_return result.error();
+    if (!result->committed) co_return co_await handle_failure(*result);
   }
   if (unknown_address_ == 0) co_return error;
   // The cluster may have grown. The group table is current even if the client's membership is not.

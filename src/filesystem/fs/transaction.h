@@ -46,6 +46,7 @@ struct AttemptHistory {
   uint32_t contended_search_count = 0;
   std::vector<DeferredCompare> deferred_compares;  // The compares of the last commit.
   bool lacks_gap_blocks = false;                   // See GapMap::store_changes.
+  bool has_dropped_guesses = false;                // See Transaction::get_guess_deadline.
   Cache::Pins pins;
 };
 
@@ -133,6 +134,8 @@ class Transaction {
   void mark_as_lock_change() { is_lock_change_ = true; }
   // Subjects the commit to the Cancellation of the awaiting task.
   void mark_as_cancellable() { is_cancellable_ = true; }
+  // Declares that only the cache leads to the node of the items. See get_guess_deadline.
+  void set_guessed_node(bool is_guessed) { has_guessed_node_ = is_guessed; }
   void require_durable_result() { ack_ = Acknowledgment::kDurable; }
 
   // Executes the items. Fails with ERESTART if a compare or the allocation fails.
@@ -167,6 +170,12 @@ class Transaction {
     bool is_candidate = true;
   };
 
+  // Returns until when the attempt waits for `node_id` and the nodes of its items. If those are
+  // several, a stale object or a substitute may have led to one that the operation does not need.
+  // The wait is then short, once, and drop_guesses follows.
+  Deadline get_guess_deadline(NodeId node_id) const;
+  // Evicts the compared objects, and returns ERESTART.
+  Error drop_guesses();
   void record_cache_update(CacheUpdate::Kind kind, Field field, ByteView data);
   Address record_claim(Table table, BitmapBits bits);
   void drop_claims();
@@ -195,6 +204,7 @@ class Transaction {
   bool needs_fence_ = true;
   bool is_lock_change_ = false;
   bool is_cancellable_ = false;
+  bool has_guessed_node_ = false;
   Minitransaction items_;
   std::optional<NodeId> substitute_node_id_;  // For a node that is nearly full.
   Address unknown_address_ = 0;               // One that is_valid_address found in no node.
@@ -213,10 +223,12 @@ class Transaction {
   std::optional<std::pair<uint64_t, Task<>>> follow_up_;
 };
 
-// Runs `stage(transaction)` with a new transaction until it ends without a restart.
+// Runs `stage(transaction)` with a new transaction until it ends without a restart. A call that
+// has already waited, for example for a mutex, passes the deadline from its start.
 template <typename Stage>
-std::invoke_result_t<Stage, Transaction&> run_transaction(Volume& volume, Stage stage) {
-  const Deadline deadline = volume.channel.make_deadline();
+std::invoke_result_t<Stage, Transaction&> run_transaction(
+    Volume& volume, Stage stage, std::optional<Deadline> call_deadline = std::nullopt) {
+  const Deadline deadline = call_deadline ? *call_deadline : volume.channel.make_deadline();
   for (AttemptHistory history;; ++history.attempt_count) {
     Transaction transaction(volume, deadline, history);
     auto result = co_await stage(transaction).capture();
@@ -232,11 +244,13 @@ Task<> discard_result(Task<T> task) {
   co_return kDone;
 }
 
-// Repeats a transaction that commits a bounded part of a change, until it returns true.
+// Repeats a transaction that commits a bounded part of a change, until it returns true. Each part
+// has a timeout of its own.
 template <typename Stage>
-Task<> run_until_complete(Volume& volume, Stage stage) {
-  for (bool is_complete = false; !is_complete;)
-    is_complete = co_await run_transaction(volume, stage);
+Task<> run_until_complete(Volume& volume, Stage stage,
+                          std::optional<Deadline> first_deadline = std::nullopt) {
+  bool is_complete = co_await run_transaction(volume, stage, first_deadline);
+  while (!is_complete) is_complete = co_await run_transaction(volume, stage);
   co_return kDone;
 }
 

@@ -5,7 +5,6 @@
 #include "fs/transaction.h"
 #include "minitx/fs/parallel.h"
 #include "process_fixture.h"
-#include "unit/known_bugs.h"
 
 namespace minitx::fs {
 namespace {
@@ -193,11 +192,19 @@ TEST_F(FullClusterTest, AFullNodeIsLeftWhileItsSubstituteIsStopped) {
   Process& process = start_process();
   const NodeId substitute_id = run_task(create_on_node(process, 5)).inode.get_node_id();
   cluster_.stopped_node_ids = {substitute_id};
-  Volume& volume = process->get_volume();
-  const BitmapBits bits =
-      run_task(volume.free_space.take(Table::kInodes, 5, 1, volume.channel.make_deadline()));
+  const Result<Attributes> created = fs_->wait(create_on_node(process, 5));
   cluster_.stopped_node_ids.clear();
-  EXPECT_KNOWN_BUG("SPILL1", EXPECT_NE(get_node_id(bits.word_address), substitute_id));
+  ASSERT_TRUE(created.ok()) << created.error().message;
+  EXPECT_NE(created->inode.get_node_id(), substitute_id);
+}
+
+TEST_F(FullClusterTest, NewClientsFindTheOnlyServingNodeWithSpace) {
+  cluster_.stopped_node_ids = {200, 202};
+  for (int index = 0; index < 4; ++index) {
+    const Result<Attributes> created = fs_->wait(create_on_node(start_process(), 5));
+    EXPECT_EQ(created.ok() ? created->inode.get_node_id() : 0, 201) << created.error().message;
+  }
+  cluster_.stopped_node_ids.clear();
 }
 
 TEST_F(ProcessFixture, WrongHintsCauseNoError) {

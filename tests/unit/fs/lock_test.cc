@@ -238,6 +238,21 @@ class ManyNodesLockTest : public ProcessFixture {
   ManyNodesLockTest() : ProcessFixture(FencedNodes::kBitCount + 2, 8 * kMebibyte) {}
 };
 
+TEST_F(ManyNodesLockTest, AnExpiryNeedsNoUnusedNode) {
+  const InodeId file =
+      run_task(fs_->create(root_, "file", {.node_id = FencedNodes::kBitCount + 1})).inode;
+  Process& holder = start_process();
+  Process& waiter = start_process();
+  run_task(holder->set_lock(file, kExclusiveLock));
+  holder.kill();
+  cluster_.stopped_node_ids = {1};
+  EXPECT_EQ(get_errno(waiter->set_lock(file, kExclusiveLock)), EAGAIN);
+  cluster_.run_for(2 * kClientTimeout);
+  const int error_number = get_errno(waiter->set_lock(file, kExclusiveLock));
+  cluster_.stopped_node_ids.clear();
+  EXPECT_KNOWN_BUG("KB23", EXPECT_EQ(error_number, 0));
+}
+
 TEST_F(ManyNodesLockTest, AnExpiryFencesANodeWithALargeId) {
   const InodeId lock_file = create_file(root_, "lock");
   const InodeId file =
@@ -454,6 +469,30 @@ TEST_P(LockModelTest, NoIncrementIsLostUnderKillsAndWrongExpiries) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LockModelTest, testing::Range(0, 2));
+
+TEST_F(LockTest, TheDestructorReleasesMoreLocksThanItCanUnlock) {
+  std::vector<InodeId> files;
+  for (int index = 0; index < 100; ++index) {
+    files.push_back(create_file(root_, std::to_string(index)));
+    run_task(first_->set_lock(files.back(), kExclusiveLock));
+  }
+  // Each minitransaction takes 100 ms.
+  first_.client.on_execute = [&](const auto&, const auto&) {
+    first_.client.pause();
+    cluster_.schedule_callback(std::chrono::milliseconds(100), [&] { first_.client.resume(); });
+  };
+  first_.file_system.reset();
+  for (const InodeId file : files) ASSERT_EQ(get_errno(second_->set_lock(file, kExclusiveLock)), 0);
+}
+
+TEST_F(LockTest, TheLastUnlockFreesTheGapMap) {
+  const InodeId file = create_file(root_, "sparse");
+  run_task(first_->set_lock(file, kExclusiveLock));
+  run_task(first_->write(file, 100, "data"));
+  run_task(first_->set_lock(file, {.owner = kExclusiveLock.owner}));
+  run_task(first_->wait_for_background_tasks());
+  EXPECT_EQ(run_task(fs_->get_attributes(file)).block_count, 1);
+}
 
 }  // namespace
 }  // namespace minitx::fs

@@ -17,13 +17,17 @@ class PartialChangeTest : public PoolFixture {
     return file;
   }
 
-  // All nodes stop after the first update of `process_`.
+  // All nodes stop after the first update of `process_` that stores no record of a client or hold.
   void expect_partial_change(Task<> task) {
+    const auto is_write = [](const auto& item) { return item.kind == ItemKind::kWrite; };
+    const auto is_record = [&](const auto& item) {
+      return is_write(item) && item.length == kStateBytes;
+    };
     bool has_updated = false;
     process_.client.on_execute = [&](const Minitransaction& items, const auto&) {
       if (has_updated) cluster_.stopped_node_ids = {0, 1, 2};
-      has_updated |=
-          std::ranges::count(items.get_items(), ItemKind::kWrite, &Minitransaction::Item::kind) > 0;
+      has_updated |= std::ranges::any_of(items.get_items(), is_write) &&
+                     std::ranges::none_of(items.get_items(), is_record);
     };
     const Error error = fs_->wait(std::move(task)).error();
     process_.client.on_execute = {};
@@ -61,6 +65,28 @@ TEST_F(PartialChangeTest, AConditionalTruncationDoesNotConflictWithItsOwnSteps) 
                                      run_task(fs_->get_attributes(file)).data_version};
   EXPECT_EQ(get_errno(start_mount().set_attributes(file, {.size = 0}, options)), 0);
   EXPECT_EQ(run_task(fs_->get_attributes(file)).size, 0);
+}
+
+TEST_F(PartialChangeTest, NoExecutionBeginsBetweenTwoStepsOfATruncation) {
+  const InodeId file = create_large_file();
+  const MountInterface mount = start_mount();
+  process_.client.on_execute = [&](const auto&, const auto&) {
+    const Address size = get_inode_address(file) + offsetof(Inode, size);
+    const TransactionResult result = cluster_.execute_now(
+        Minitransaction().read(get_node_id(size), get_offset(size), sizeof(uint64_t)));
+    if (parse_bytes<uint64_t>(result.reads[0]) < kBlockCount * kBlockBytes) process_.client.pause();
+  };
+  std::optional<int> error_number;
+  start_task(process_->truncate(file, 0),
+             [&](const Result<>& result) { error_number = result.error().number; });
+  cluster_.run_until_idle();
+  EXPECT_EQ(error_number, std::nullopt);
+  EXPECT_EQ(get_errno(mount.open_inode(file, {.access = OpenAccess::kDenyWrite})), ETXTBSY);
+  process_.client.on_execute = {};
+  process_.client.resume();
+  cluster_.run_until_idle();
+  EXPECT_EQ(error_number, 0);
+  EXPECT_EQ(get_errno(mount.open_inode(file, {.access = OpenAccess::kDenyWrite})), 0);
 }
 
 }  // namespace

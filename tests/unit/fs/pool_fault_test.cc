@@ -5,6 +5,7 @@
 #include "fs/pool_format.h"
 #include "minitx/fs/parallel.h"
 #include "pool_fixture.h"
+#include "unit/known_bugs.h"
 
 namespace minitx::fs {
 namespace {
@@ -362,6 +363,75 @@ TEST_F(PoolFaultTest, ACachedPoolOrDirectoryIsValidated) {
   run_task(process->remove_directory(root_, "directory"));
   EXPECT_EQ(get_errno(fs_->create(root_, "other", {.pool = pool_.id})), ESTALE);
   EXPECT_EQ(get_errno(fs_->reserve_entries(directory, 100)), ESTALE);
+}
+
+TEST_F(PoolFaultTest, ARepeatedPublicationTakesEffectOnce) {
+  for (const bool has_committed : {false, true}) {
+    const Attributes before = run_task(fs_->get_attributes(file_));
+    const std::vector<WrittenExtent> extents = {
+        {run_task(fs_->allocate_extent(file_, 1)), before.size, kBlock}};
+    cluster_.holds_updates = cluster_.withholds_outcomes = true;
+    ASSERT_EQ(get_errno(fs_->publish_extents(file_, extents, before.data_version)), EINPROGRESS);
+    const Minitransaction publication = cluster_.held_update;
+    cluster_.holds_updates = cluster_.withholds_outcomes = false;
+    if (has_committed) {
+      ASSERT_TRUE(cluster_.execute_now(publication).committed);
+      const std::vector<WrittenExtent> other = {{extents[0].allocation, 0, 1}};
+      EXPECT_EQ(get_errno(fs_->publish_extents(file_, other, before.data_version)), ESTALE);
+    }
+    EXPECT_EQ(get_errno(fs_->publish_extents(file_, extents, before.data_version)), 0);
+    EXPECT_FALSE(cluster_.execute_now(publication).committed);
+    EXPECT_EQ(run_task(fs_->get_attributes(file_)).size, before.size + kBlock);
+  }
+  expect_consistent();
+}
+
+TEST_F(PoolFaultTest, ARepeatedPublicationOfAFreedAllocationFails) {
+  Process& process = start_process();
+  const std::vector<WrittenExtent> extents = {{run_task(process->allocate_extent(file_, 1)), 0, 1}};
+  cluster_.holds_updates = cluster_.withholds_outcomes = true;
+  ASSERT_EQ(get_errno(process->publish_extents(file_, extents)), EINPROGRESS);
+  cluster_.holds_updates = cluster_.withholds_outcomes = false;
+  pause_until_expired(process);
+  free_all_abandoned_extents(pool_);
+  EXPECT_EQ(get_errno(process->publish_extents(file_, extents)), ESTALE);
+}
+
+TEST_F(PoolFaultTest, AFailedCancellationIsRepeatedAfterAnExpiry) {
+  Process& process = start_process({.timeout = std::chrono::milliseconds(500)});
+  const ExtentAllocation allocation = run_task(process->allocate_extent(file_, 1));
+  pause_until_expired(process);
+  cluster_.run_for(kClientTimeout);
+  cluster_.stopped_node_ids = {file_.get_node_id()};
+  EXPECT_EQ(get_errno(process->cancel_extent(allocation)), ETIMEDOUT);
+  cluster_.stopped_node_ids.clear();
+  cluster_.run_for(kClientTimeout);
+  EXPECT_EQ(get_used_block_count(), 0);
+}
+
+TEST_F(PoolFaultTest, AnAllocationOfAPausedWriterIsNotReused) {
+  const Pool pool = run_task(fs_->create_pool("small", kBlock, kBlock));
+  const InodeId file = create_external_file("small", pool);
+  Process& writer = start_process();
+  run_task(writer->allocate_extent(file, 1));
+  pause_until_expired(writer);
+  free_all_abandoned_extents(pool);
+  const int error_number = get_errno(fs_->allocate_extent(file, 1));
+  EXPECT_KNOWN_BUG("POOL2", EXPECT_EQ(error_number, ENOSPC));
+}
+
+TEST_F(PoolFaultTest, ARestoredFileMapsNoReusedBlock) {
+  const Pool pool = run_task(fs_->create_pool("small", kBlock, kBlock));
+  const InodeId file = create_external_file("small", pool);
+  const uint64_t pool_offset = run_task(write_extents(*fs_, file, 0, kBlock));
+  cluster_.run_until_idle();
+  cluster_.save_state();
+  run_task(fs_->unlink(root_, "small"));
+  ASSERT_EQ(run_task(write_extents(*fs_, create_external_file("other", pool), 0, kBlock)),
+            pool_offset);
+  cluster_.roll_back();
+  const bool is_mapped = fs_->wait(start_process()->map_extents(file)).ok();
+  EXPECT_KNOWN_BUG("POOL1", EXPECT_FALSE(is_mapped));
 }
 
 }  // namespace

@@ -104,5 +104,33 @@ TEST_F(SweeperTest, AClientRegistersElsewhereIfTheWatchedGroupsAreFull) {
   EXPECT_EQ(get_errno(fs_->get_attributes(file)), ESTALE);
 }
 
+TEST_F(SweeperTest, FreesTheRemovedFilesOfAClientWhoseExpirerHasEnded) {
+  const FileLock lock = {.mode = LockMode::kExclusive};
+  const InodeId lock_file = create_file(root_, "lock");
+  Process& holder = start_process();
+  run_task(holder->set_lock(lock_file, lock));
+  std::vector<InodeId> files;
+  for (NodeId node_id = 0; node_id < kNodeCount; node_id += 20) {
+    const CreateOptions options = {.node_id = node_id, .opens_inode = true};
+    files.push_back(run_task(holder->create(root_, "file", options)).inode);
+    run_task(holder->unlink(root_, "file"));
+  }
+  Process& waiter = start_process();
+  {
+    // The waiter, and not the sweeper, expires the holder.
+    const auto resume_sweeper = fs_->get_volume().state.pause_sweeper();
+    const auto resume_other_sweeper = waiter->get_volume().state.pause_sweeper();
+    holder.kill();
+    waiter.client.on_execute = [&](const Minitransaction&, const auto&) {
+      if (waiter->get_volume().state.tasks.is_running(kExpirySweepTask)) waiter.kill();
+    };
+    EXPECT_EQ(get_errno(waiter->set_lock(lock_file, lock)), EAGAIN);
+    cluster_.run_for(2 * kClientTimeout);
+    ASSERT_TRUE(waiter.client.is_killed());
+  }
+  cluster_.run_for(kClientTimeout * 9 / 10);
+  for (const InodeId file : files) EXPECT_EQ(get_errno(fs_->get_attributes(file)), ESTALE);
+}
+
 }  // namespace
 }  // namespace minitx::fs
