@@ -174,7 +174,9 @@ class FileSystem {
   Task<> reclaim(InodeId inode);
 
   // Waits until every acknowledged update is durable. Fails with EIO if a rollback has happened
-  // under early acknowledgments since the last call.
+  // under early acknowledgments since the last call. Until a sync or FileSystemOptions::on_rollback
+  // has reported a rollback, each rename, removal and truncation that starts or is in flight fails
+  // with EIO, because it could discard the old version of what the rollback has undone.
   Task<> sync();
   // Waits for the directory splits and cache refreshes that earlier operations started. Nothing
   // needs them to finish, but the next client of a bulk load is faster if they have.

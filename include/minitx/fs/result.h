@@ -11,8 +11,8 @@ namespace minitx::fs {
 //   ETIMEDOUT    A node stayed unreachable, or a conflict persisted. The update did not commit.
 //   EINPROGRESS  The outcome timeout expired, and the update may still commit.
 //   EIO          The cluster refused the request, the metadata is damaged, the client has lost its
-//                locks, an operation of several minitransactions has committed only some, or, from
-//                sync, a rollback undid early acknowledgments.
+//                locks, an operation of several minitransactions has committed only some, or a
+//                rollback undid early acknowledgments; see FileSystem::sync.
 struct Error {
   int number = 0;
   std::string message;

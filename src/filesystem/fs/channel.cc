@@ -136,8 +136,8 @@ void Channel::limit_outcome_waits(Duration timeout) {
 Task<TransactionResult> Channel::recover_result(TransactionResult result,
                                                 const Minitransaction& items, Deadline deadline,
                                                 std::optional<Acknowledgment> ack,
-                                                Cancellation* cancellation,
-                                                Deadline send_deadline) {
+                                                Cancellation* cancellation, Deadline send_deadline,
+                                                std::optional<uint64_t> expected_rollback_count) {
   std::string reason = "compare items kept failing";
   Duration send_timeout = kCancellableSendTimeout;
   for (Duration delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
@@ -161,10 +161,19 @@ Task<TransactionResult> Channel::recover_result(TransactionResult result,
     } else {
       co_return make_errno(EIO, "minitransaction refused: {}", reason);
     }
+    if (auto error = check_rollback_count(expected_rollback_count)) co_return *error;
     Exchange exchange =
         send(items, std::min(deadline, send_deadline), ack, cancellation, send_timeout);
     result = co_await exchange;
   }
+}
+
+std::optional<Error> Channel::check_rollback_count(std::optional<uint64_t> expected_count) {
+  if (expected_count.value_or(rollback_count_) == rollback_count_) return std::nullopt;
+  return make_errno(EIO,
+                    "the update is refused, because a crash rolled back earlier ones; call sync, "
+                    "and repeat those: failure_epoch={}",
+                    client_.get_failure_epoch());
 }
 
 Task<Bytes> Channel::read(Address address, size_t length, Deadline deadline) {

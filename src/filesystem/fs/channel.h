@@ -90,7 +90,8 @@ class Channel {
   Task<TransactionResult> execute(const Minitransaction& items, Deadline deadline,
                                   std::optional<Acknowledgment> ack = std::nullopt);
   // The two steps of execute. The second is for a `result` of the first whose status is not ok.
-  // `send_timeout` applies only with a `cancellation`. Nothing is sent after `send_deadline`.
+  // `send_timeout` applies only with a `cancellation`. Nothing is sent after `send_deadline`, or
+  // once check_rollback_count fails.
   Exchange send(const Minitransaction& items, Deadline deadline, std::optional<Acknowledgment> ack,
                 Cancellation* cancellation = nullptr,
                 Duration send_timeout = kCancellableSendTimeout) {
@@ -98,10 +99,19 @@ class Channel {
       deadline = std::min(deadline, std::chrono::steady_clock::now() + send_timeout);
     return {*this, items, deadline, ack.value_or(options_.ack), cancellation};
   }
-  Task<TransactionResult> recover_result(TransactionResult result, const Minitransaction& items,
-                                         Deadline deadline, std::optional<Acknowledgment> ack,
-                                         Cancellation* cancellation = nullptr,
-                                         Deadline send_deadline = Deadline::max());
+  Task<TransactionResult> recover_result(
+      TransactionResult result, const Minitransaction& items, Deadline deadline,
+      std::optional<Acknowledgment> ack, Cancellation* cancellation = nullptr,
+      Deadline send_deadline = Deadline::max(),
+      std::optional<uint64_t> expected_rollback_count = std::nullopt);
+  // The rollbacks of early acknowledgments so far.
+  uint64_t get_rollback_count() const { return rollback_count_; }
+  // Those of them that the application has learned of, from sync or its callback.
+  uint64_t get_known_rollback_count() const {
+    return options_.on_rollback ? rollback_count_ : reported_rollback_count_;
+  }
+  // Returns EIO unless get_rollback_count() is `expected_count`, or that is unset.
+  std::optional<Error> check_rollback_count(std::optional<uint64_t> expected_count);
   // See MountInterface::limit_outcome_waits.
   void limit_outcome_waits(Duration timeout);
   Task<Bytes> read(Address address, size_t length, Deadline deadline);

@@ -362,7 +362,9 @@ Task<> FileSystem::publish_and_rename(InodeId inode, std::vector<WrittenExtent> 
                                       InodeId old_directory, std::string old_name,
                                       InodeId new_directory, std::string new_name,
                                       RenameMode mode) {
+  const uint64_t rollback_count = volume_->channel.get_known_rollback_count();
   const PublicationStage publish = [&](Transaction& transaction) {
+    transaction.require_earlier_updates(rollback_count);
     return commit_publication_and_rename(transaction, inode, extents, {old_directory, old_name},
                                          {new_directory, new_name}, mode);
   };

@@ -199,9 +199,12 @@ Task<> FileSystem::rename(InodeId old_directory, std::string old_name, InodeId n
 }
 
 Task<> FileSystem::set_attributes(InodeId inode, AttributeChanges changes) {
-  return run_content_steps(*volume_, inode, [=](Transaction& transaction) {
+  const uint64_t rollback_count = volume_->channel.get_known_rollback_count();
+  const auto stage = [&](Transaction& transaction) {
+    if (changes.size) transaction.require_earlier_updates(rollback_count);
     return change_attributes(transaction, {inode}, changes);
-  });
+  };
+  co_return co_await run_content_steps(*volume_, inode, std::ref(stage));
 }
 
 Task<> FileSystem::truncate(InodeId inode, uint64_t size) {

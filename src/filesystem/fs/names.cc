@@ -242,21 +242,24 @@ Task<UnlinkedInode> move_name(Transaction& transaction, Name old_name, Name new_
 
 RemovalTask run_name_removal(Volume& volume, InodeId directory, std::string name,
                              bool expects_directory, RemovalCheck check) {
-  return run_removal(
-      volume, [=, name = std::move(name), check = std::move(check)](Transaction& transaction) {
-        return remove_name(transaction, {directory, name}, expects_directory, check);
-      });
+  const uint64_t rollback_count = volume.channel.get_known_rollback_count();
+  const auto stage = [&](Transaction& transaction) {
+    transaction.require_earlier_updates(rollback_count);
+    return remove_name(transaction, {directory, name}, expects_directory, check);
+  };
+  co_return co_await run_removal(volume, stage);
 }
 
 RemovalTask run_rename(Volume& volume, InodeId old_directory, std::string old_name,
                        InodeId new_directory, std::string new_name, RenameMode mode,
                        RemovalCheck old_check, RemovalCheck new_check) {
-  return run_removal(volume, [=, old_name = std::move(old_name), new_name = std::move(new_name),
-                              old_check = std::move(old_check),
-                              new_check = std::move(new_check)](Transaction& transaction) {
+  const uint64_t rollback_count = volume.channel.get_known_rollback_count();
+  const auto stage = [&](Transaction& transaction) {
+    transaction.require_earlier_updates(rollback_count);
     return move_name(transaction, {old_directory, old_name}, {new_directory, new_name}, mode,
                      old_check, new_check);
-  });
+  };
+  co_return co_await run_removal(volume, stage);
 }
 
 }  // namespace minitx::fs

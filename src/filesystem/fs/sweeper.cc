@@ -322,7 +322,8 @@ std::vector<uint64_t> list_held_generations(const ClientState& state) {
 }
 
 Task<> repair_once(Volume& volume) {
-  co_await send_heartbeat(volume);
+  // The holds of a client that has not expired need no node but their own.
+  const Result<> heartbeat = co_await send_heartbeat(volume).capture();
   std::vector<uint64_t> generations = list_held_generations(volume.state);
   // Those on nodes that answer come first, also because the first one gets the client's record.
   absl::flat_hash_map<NodeId, bool> is_available;
@@ -338,7 +339,7 @@ Task<> repair_once(Volume& volume) {
   }
   std::partition(generations.begin(), generations.end(),
                  [&](uint64_t generation) { return available_generations.contains(generation); });
-  Error error;
+  Error error = heartbeat.error();
   // An unavailable node or a full table must not keep the other inodes from being repaired.
   absl::flat_hash_set<NodeId> failed_node_ids;
   for (const uint64_t generation : generations) {
@@ -359,7 +360,7 @@ Task<> repair_once(Volume& volume) {
     const Result<> restored = co_await ignore_inode_errors(restore_locks(volume, key)).capture();
     if (!restored.ok()) error = restored.error();
   }
-  co_await sweep_all_groups(volume);
+  request_expiry_sweep(volume);
   if (error.number != 0) co_return error;
   co_return kDone;
 }

@@ -353,14 +353,15 @@ Task<TransactionResult> Transaction::commit() {
   if (is_fence_missing()) co_await append_fence_compare();
   Cancellation* cancellation = nullptr;
   if (is_cancellable_) cancellation = co_await CancellationAwaiter();
+  if (auto error = volume_.channel.check_rollback_count(expected_rollback_count_)) co_return *error;
   const Deadline send_deadline = get_guess_deadline(items_.get_items()[0].node_id);
   Channel::Exchange exchange = volume_.channel.send(items_, send_deadline, ack_, cancellation);
   TransactionResult result = co_await exchange;
   if (!result.status.ok()) {
-    auto recovered =
-        co_await volume_.channel
-            .recover_result(result, items_, deadline_, ack_, cancellation, send_deadline)
-            .capture();
+    auto recovered = co_await volume_.channel
+                         .recover_result(result, items_, deadline_, ack_, cancellation,
+                                         send_deadline, expected_rollback_count_)
+                         .capture();
     const int error_number = recovered.error().number;
     if (send_deadline < deadline_ && (error_number == ETIMEDOUT || error_number == EINPROGRESS)) {
       const Error restart = drop_guesses();

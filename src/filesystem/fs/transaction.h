@@ -136,6 +136,11 @@ class Transaction {
   void mark_as_cancellable() { is_cancellable_ = true; }
   // Declares that only the cache leads to the node of the items. See get_guess_deadline.
   void set_guessed_node(bool is_guessed) { has_guessed_node_ = is_guessed; }
+  // For an update that can discard the old version of what earlier updates have written. It fails
+  // with EIO after any rollback but the first `rollback_count`.
+  void require_earlier_updates(uint64_t rollback_count) {
+    expected_rollback_count_ = rollback_count;
+  }
   void require_durable_result() { ack_ = Acknowledgment::kDurable; }
 
   // Executes the items. Fails with ERESTART if a compare or the allocation fails.
@@ -201,6 +206,7 @@ class Transaction {
   Timestamp time_ = 0;
   uint64_t version_delta_ = 0;
   std::optional<Acknowledgment> ack_;
+  std::optional<uint64_t> expected_rollback_count_;
   bool needs_fence_ = true;
   bool is_lock_change_ = false;
   bool is_cancellable_ = false;

@@ -73,6 +73,19 @@ TEST_F(OutageTest, QueuedLockCallsShareTheTimeout) {
   });
 }
 
+TEST_F(OutageTest, AFailedCloseIsRepeatedWhileAnotherNodeIsStopped) {
+  const auto resume_sweeper = fs_->get_volume().state.pause_sweeper();
+  const InodeId file = create_on_node("file", 2);
+  const MountInterface writer(*process_.file_system);
+  run_task(writer.open_inode(file, {.access = OpenAccess::kWrite}));
+  cluster_.stopped_node_ids = {2};
+  EXPECT_EQ(get_errno(writer.close_inode(file, OpenAccess::kWrite)), ETIMEDOUT);
+  cluster_.stopped_node_ids = {1};
+  cluster_.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(get_errno(start_mount().open_inode(file, {.access = OpenAccess::kDenyWrite})), 0);
+  cluster_.stopped_node_ids.clear();
+}
+
 class StaleCacheOutageTest : public ProcessFixture, public testing::WithParamInterface<bool> {
  protected:
   // Moves the name from an inode on node 1, which `process_` has cached, to one on node 2.

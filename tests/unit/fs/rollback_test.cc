@@ -56,7 +56,9 @@ TEST_F(RollbackStepTest, ARemovalReliesOnNoEarlyReleaseOfBlocks) {
     run_task(write_extents(*fs_, file, 0, 1));
     Process& process = start_process(kEarlyOptions);
     const ScheduledRollback rollback(cluster_, process.client, step_index);
-    run_task(process->truncate(file, 0));
+    if (get_errno(process->truncate(file, 0)) != 0) {
+      EXPECT_TRUE(rollback.has_happened());
+    }
     const int error_number = get_errno(process->remove_pool(name));
     ASSERT_EQ(error_number, run_task(fs_->map_extents(file)).extents.empty() ? 0 : EBUSY)
         << "step_index=" << step_index;
@@ -99,6 +101,36 @@ TEST_F(RollbackStepTest, ARollbackDuringARepairKeepsARemovedOpenFile) {
     EXPECT_EQ(get_errno(fs_->get_attributes(file)), ESTALE);
     process.file_system.reset();
     if (is_last_step) break;
+  }
+}
+
+TEST_F(RollbackStepTest, NoUpdateDiscardsAFileWhoseNewVersionIsRolledBack) {
+  const std::vector<std::function<Task<>(FileSystem&, InodeId)>> discards = {
+      [&](FileSystem& file_system, InodeId) {
+        return file_system.rename(root_, "new", root_, "old");
+      },
+      [&](FileSystem& file_system, InodeId) { return file_system.unlink(root_, "old"); },
+      [](FileSystem& file_system, InodeId old_file) { return file_system.truncate(old_file, 0); }};
+  for (const auto& discard : discards) {
+    uint64_t refusal_count = 0;
+    for (uint64_t step_index = 0;; ++step_index) {
+      for (const char* name : {"old", "new"}) (void)get_errno(fs_->unlink(root_, name));
+      const InodeId old_file = create_file_with_contents("old", "old");
+      const InodeId new_file = create_file(root_, "new");
+      Process& process = start_process(kEarlyOptions);
+      const ScheduledRollback rollback(cluster_, process.client, step_index);
+      run_task(process->write(new_file, 0, "new"));
+      if (get_errno(discard(*process.file_system, old_file)) == EIO) {
+        ++refusal_count;
+        EXPECT_EQ(run_task(fs_->read(old_file, 0, 10)), "old");
+        EXPECT_EQ(get_errno(process->sync()), EIO);
+        run_task(process->write(new_file, 0, "new"));
+        run_task(discard(*process.file_system, old_file));
+      }
+      ASSERT_EQ(run_task(fs_->read(new_file, 0, 10)), "new") << "step_index=" << step_index;
+      if (!rollback.has_happened()) break;
+    }
+    EXPECT_GT(refusal_count, 0);
   }
 }
 
