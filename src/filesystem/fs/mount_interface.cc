@@ -39,15 +39,18 @@ Task<ReadResult> read_contents_and_attributes(Transaction& transaction, InodeId 
   co_return result;
 }
 
-// Like change_attributes. The next step then expects the data version that this one has left.
+// Like change_attributes. The next step then expects the data version that this one has left, and
+// any size.
 Task<bool> change_attributes_in_steps(Transaction& transaction, InodeId id,
                                       const AttributeChanges& changes, UpdateOptions& options,
                                       Attributes* attributes) {
   const InodeUpdate update = {id, &options, attributes};
   const bool is_complete = co_await change_attributes(transaction, update, changes);
-  if (!is_complete && options.expected_data_version)
+  if (is_complete) co_return true;
+  if (options.expected_data_version)
     *options.expected_data_version += transaction.get_version_delta();
-  co_return is_complete;
+  options.expected_size.reset();
+  co_return false;
 }
 
 Task<InodeId> read_entry(Transaction& transaction, Name name) {

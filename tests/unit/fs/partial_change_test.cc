@@ -61,8 +61,9 @@ TEST_F(PartialChangeTest, RemovalOfAPool) { expect_partial_change(process_->remo
 
 TEST_F(PartialChangeTest, AConditionalTruncationDoesNotConflictWithItsOwnSteps) {
   const InodeId file = create_large_file();
-  const UpdateOptions options = {.expected_data_version =
-                                     run_task(fs_->get_attributes(file)).data_version};
+  const Attributes before = run_task(fs_->get_attributes(file));
+  const UpdateOptions options = {.expected_data_version = before.data_version,
+                                 .expected_size = before.size};
   EXPECT_EQ(get_errno(start_mount().set_attributes(file, {.size = 0}, options)), 0);
   EXPECT_EQ(run_task(fs_->get_attributes(file)).size, 0);
 }
