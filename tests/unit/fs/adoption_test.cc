@@ -193,7 +193,7 @@ TEST(ClaimTest, AnotherClientFinishesAnInterruptedFormatOrAdoption) {
 }
 
 TEST_F(GrowthTest, AStoppedNodeWithoutGroupsIsNotAvailable) {
-  fs_ = open_file_system({.timeout = std::chrono::milliseconds(400)});
+  fs_ = open_file_system({.timeout = std::chrono::seconds(2)});
   cluster_.resize_node(2, 16 * kMebibyte);
   cluster_.resize_node(3, kMebibyte);
   cluster_.resize_node(4, kMebibyte);

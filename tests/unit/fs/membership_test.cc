@@ -21,7 +21,7 @@ TEST_F(MembershipTest, AFileOnAnAddedNodeIsNotStale) {
 }
 
 TEST_F(MembershipTest, AFileOnAnUnknownNodeIsNotStaleWithoutAManager) {
-  Process& process = start_process({.timeout = std::chrono::milliseconds(300)});
+  Process& process = start_process({.timeout = std::chrono::seconds(2)});
   const NodeId node_id = cluster_.get_node_count();
   cluster_.resize_node(node_id, 64 * kMebibyte);
   process.client.unknown_node_count = 1;

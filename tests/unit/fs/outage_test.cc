@@ -5,7 +5,7 @@
 namespace minitx::fs {
 namespace {
 
-constexpr Duration kTimeout = std::chrono::milliseconds(500);
+constexpr Duration kTimeout = std::chrono::seconds(2);
 constexpr int kCallCount = 12;
 
 class OutageTest : public ProcessFixture {

@@ -38,8 +38,8 @@ class PartialChangeTest : public PoolFixture {
   }
 
   // No sweeper's update precedes the operation.
-  Process& process_ = start_process(
-      {.timeout = std::chrono::milliseconds(500), .client_timeout = std::chrono::hours(1)});
+  Process& process_ =
+      start_process({.timeout = std::chrono::seconds(3), .client_timeout = std::chrono::hours(1)});
 };
 
 TEST_F(PartialChangeTest, Truncation) {

@@ -398,7 +398,7 @@ TEST_F(PoolFaultTest, ARepeatedPublicationOfAFreedAllocationFails) {
 }
 
 TEST_F(PoolFaultTest, AFailedCancellationIsRepeatedAfterAnExpiry) {
-  Process& process = start_process({.timeout = std::chrono::milliseconds(500)});
+  Process& process = start_process({.timeout = std::chrono::seconds(2)});
   const ExtentAllocation allocation = run_task(process->allocate_extent(file_, 1));
   pause_until_expired(process);
   cluster_.run_for(kClientTimeout);
