@@ -15,3 +15,17 @@ That is the case of no witness, KB7(a).
 **Cost.** Two small syncs every 5 s while a node has updates. If a forced recovery needs such a replica for its majority, the node waits until another replica returns or the operator moves that directory away.
 
 **Test.** `ReturningDiskTest.CurrentDiskStopsANodeOnOldDisks`.
+
+## In 0.5.0: a disk that was under 5 s ahead of a reverted node was truncated
+
+**Found by** an independent model-run test of suspected losses, on real processes.
+
+**How it showed.** All servers returned on snapshots. A follower then got its current disk back, and truncated 100 durable updates while `status` was healthy.
+
+**Cause.** Only the metadata had the persisted LSN, and got it every 5 s.
+
+**Fix.** Every log frame has the persisted LSN in its padding, with a checksum of its own. An idle log appends an empty frame if that LSN has grown. Earlier frames have zeros there, so the format number stays.
+
+**Cost.** No further sync, except one empty frame if a record becomes persisted after the log has gone idle. The last records before a crash still look like the tail of a deposed primary.
+
+**Test.** `RecentDiskTest.DiskThatIsJustAheadStopsTheNodeAndKeepsItsRecords`.

@@ -34,6 +34,7 @@ StatusOr<StoredCopy> StoredCopy::open(Disk& disk, ClusterId cluster_id, NodeId n
   Status damage;
   MINITX_ASSIGN_OR_RETURN(LogScan scan,
                           scan_log_prefix(disk, manifest->anchor, segment, kSpanBytes, damage));
+  persisted_lsn = std::max(persisted_lsn, scan.persisted_lsn);
   StoredCopy copy(disk, *std::move(manifest), std::move(scan));
   copy.log_damage_ = damage;
   MINITX_RETURN_IF_ERROR(copy.read_journal());

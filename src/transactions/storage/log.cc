@@ -52,6 +52,7 @@ Log::Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on
       queue_(context) {
   segment_.sequence = first_segment_sequence_ + index_.get_segments().size() - 1;
   stored_sequence_ = segment_.sequence;
+  scanned_persisted_lsn_ = scan.persisted_lsn;
   const uint64_t log_bytes = index_.count_bytes_before(UINT64_MAX);
   if (const LogSpan* span = index_.find_span_after(anchor.checkpoint_lsn)) {
     position_ = log_bytes - span->offset;
@@ -204,7 +205,8 @@ void Log::start_write() {
             .segment_sequence = segment_.sequence,
             .synced_lsn = offset_ == 0 ? segment_.previous_lsn : frame_.last_lsn,
             .last_lsn = last_lsn_};
-  finish_frame(written_frame_, frame_, log_id_, offset_);
+  written_persisted_lsn_ = persisted_lsn_;
+  finish_frame(written_frame_, frame_, log_id_, offset_, std::min(persisted_lsn_, last_lsn_));
   queue_.push([this](DiskCallback callback) {
     file_->write_and_sync(offset_, written_frame_.get_view(), std::move(callback));
   });
@@ -248,7 +250,7 @@ void Log::finish_write() {
   ++context_.statistics.log_sync_count;
   remember_written_batches();
   written_frame_.clear();
-  if (frame_.batch_bytes > 0 && !idle_timer_.is_pending()) schedule_idle_frame();
+  if (needs_idle_frame() && !idle_timer_.is_pending()) schedule_idle_frame();
   if (std::exchange(is_previous_file_removed_, false)) {
     const std::deque<LogSegment>& segments = index_.get_segments();
     const LogSegment& previous = segments[segments.size() - 2];
@@ -312,13 +314,22 @@ void Log::remember_written_batches() {
   }
 }
 
+void Log::set_persisted_lsn(Lsn lsn) {
+  persisted_lsn_ = lsn;
+  if (offset_ > 0 && needs_idle_frame() && !idle_timer_.is_pending()) schedule_idle_frame();
+}
+
+bool Log::needs_idle_frame() const {
+  return frame_.batch_bytes > 0 || persisted_lsn_ > written_persisted_lsn_;
+}
+
 void Log::schedule_idle_frame() {
   idle_timer_.start_after(context_.options.idle_frame_delay, [this, position = position_] {
     if (position_ != position) {
       schedule_idle_frame();
     } else if (written_frame_.get_size() == 0) {
       shrink_frame_buffers();
-      if (is_damaged() || frame_.batch_bytes == 0) return;
+      if (is_damaged() || !needs_idle_frame()) return;
       is_write_requested_ = true;
       start_next_write();
     }

@@ -65,6 +65,10 @@ class Log {
 
   // The remaining methods are for the other parts of the storage engine.
 
+  // The next frame stores `lsn`. An idle log appends an empty frame for it.
+  void set_persisted_lsn(Lsn lsn);
+  // The highest persisted LSN in a frame that the log had when it was opened.
+  Lsn get_scanned_persisted_lsn() const { return scanned_persisted_lsn_; }
   uint64_t get_unsynced_bytes() const { return open_frame_.get_size() + written_frame_.get_size(); }
   // The end of the last frame that this object has synced and a restart needs, or an empty value.
   const NewestSegment& get_synced_end() const { return synced_end_; }
@@ -126,6 +130,7 @@ class Log {
   void update_confirmed_lsn();
   void shrink_frame_buffers();
   void remember_written_batches();
+  bool needs_idle_frame() const;
   void schedule_idle_frame();
   // Returns the concatenations of sealed batches that are in memory, in log order.
   std::vector<ByteView> list_batches_in_memory() const;
@@ -173,6 +178,10 @@ class Log {
   std::unique_ptr<File> file_;
   bool is_previous_file_removed_ = false;
 
+  Lsn scanned_persisted_lsn_ = 0;
+  Lsn persisted_lsn_ = 0;
+  // The value of persisted_lsn_ at the start of the last write.
+  Lsn written_persisted_lsn_ = 0;
   Lsn retained_lsn_ = ~Lsn{0};
   uint64_t max_retained_bytes_ = 0;
   std::vector<const LogReader*> readers_;

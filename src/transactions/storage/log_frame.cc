@@ -6,6 +6,17 @@
 namespace minitx {
 namespace {
 
+// Directly follows the batches. The frames of releases up to 0.5.0 have zeros there.
+struct FrameTrailer {
+  // Its seed is the checksum of the header.
+  uint64_t checksum = 0;
+  Lsn persisted_lsn = 0;
+};
+
+bool has_room_for_trailer(const FrameHeader& header) {
+  return sizeof(header) + header.batch_bytes + sizeof(FrameTrailer) <= header.get_frame_bytes();
+}
+
 uint64_t compute_header_checksum(ByteView frame, uint64_t log_id, uint64_t offset) {
   return compute_leading_checksum(frame.substr(0, sizeof(FrameHeader)), log_id + offset);
 }
@@ -16,7 +27,8 @@ uint64_t extend_digest(uint64_t digest, ByteView batch) {
 
 }  // namespace
 
-void finish_frame(AlignedBuffer& frame, FrameHeader& header, uint64_t log_id, uint64_t offset) {
+void finish_frame(AlignedBuffer& frame, FrameHeader& header, uint64_t log_id, uint64_t offset,
+                  Lsn persisted_lsn) {
   ByteView batches = frame.get_view().substr(sizeof(header));
   header.batch_bytes = batches.size();
   header.batch_digest = 0;
@@ -26,7 +38,22 @@ void finish_frame(AlignedBuffer& frame, FrameHeader& header, uint64_t log_id, ui
   store_fixed(frame.get_data(), header);
   header.checksum = compute_header_checksum(frame.get_view(), log_id, offset);
   store_fixed(frame.get_data(), header.checksum);
+  if (persisted_lsn != 0 && has_room_for_trailer(header)) {
+    char* trailer = frame.extend(sizeof(FrameTrailer));
+    store_fixed(trailer, FrameTrailer{.persisted_lsn = persisted_lsn});
+    store_fixed(trailer,
+                compute_leading_checksum({trailer, sizeof(FrameTrailer)}, header.checksum));
+  }
   frame.pad_to_block();
+}
+
+Lsn decode_persisted_lsn(ByteView input, const FrameHeader& header) {
+  const ByteView bytes = input.substr(sizeof(header) + header.batch_bytes, sizeof(FrameTrailer));
+  if (!has_room_for_trailer(header) || bytes.size() < sizeof(FrameTrailer)) return 0;
+  const auto trailer = load_fixed<FrameTrailer>(bytes);
+  return trailer.checksum == compute_leading_checksum(bytes, header.checksum)
+             ? trailer.persisted_lsn
+             : 0;
 }
 
 std::optional<FrameHeader> decode_frame_header(ByteView input, uint64_t log_id, uint64_t offset) {

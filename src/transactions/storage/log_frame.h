@@ -29,13 +29,17 @@ struct FrameHeader {
 };
 
 // Completes `frame`, which holds room for the header followed by batches. Sets the checksum,
-// batch_bytes and batch_digest of `header`.
-void finish_frame(AlignedBuffer& frame, FrameHeader& header, uint64_t log_id, uint64_t offset);
+// batch_bytes and batch_digest of `header`. Stores `persisted_lsn` in the padding, if it fits.
+void finish_frame(AlignedBuffer& frame, FrameHeader& header, uint64_t log_id, uint64_t offset,
+                  Lsn persisted_lsn);
 
 // Returns the header at the start of untrusted `input`, read from `offset`, if it is valid.
 std::optional<FrameHeader> decode_frame_header(ByteView input, uint64_t log_id, uint64_t offset);
 
 // Verifies the frame at the start of untrusted `input`, and returns its concatenated batches.
 StatusOr<ByteView> decode_frame_batches(ByteView input, const FrameHeader& header);
+
+// Returns the persisted LSN in the padding of that verified frame, or 0 if it has no valid one.
+Lsn decode_persisted_lsn(ByteView input, const FrameHeader& header);
 
 }  // namespace minitx

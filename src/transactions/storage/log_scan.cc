@@ -170,10 +170,11 @@ class LogScanner {
       }
       const uint64_t batch_bytes = std::min(header->batch_bytes, reader_.get_file_bytes());
       end_frame_bytes_ = sizeof(FrameHeader) + batch_bytes;
-      const ByteView frame = reader_.read_from(end_offset_, end_frame_bytes_);
+      const ByteView frame = reader_.read_from(end_offset_, round_up_to_block(end_frame_bytes_));
       const auto batches = decode_frame_batches(frame, *header);
       if (!batches.ok()) break;
       if (end_offset_ == 0) add_segment(segment);
+      scan_.persisted_lsn = std::max(scan_.persisted_lsn, decode_persisted_lsn(frame, *header));
       add_frame(*header, *batches);
       previous = *header;
     }

@@ -50,6 +50,8 @@ struct NewestSegment {
 struct LogScan {
   LogIndex index;
   std::vector<Lsn> ballot_ends;
+  // The highest persisted LSN that a frame has.
+  Lsn persisted_lsn = 0;
   // Files that can be recycled. Only file_name and file_bytes are set.
   std::vector<LogSegment> free_segments;
   // A file whose first frame is torn, or empty. It must be removed before its sequence is reused.

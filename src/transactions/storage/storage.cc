@@ -525,11 +525,13 @@ void Storage::begin_checkpoint(Bytes snapshot) {
 Lsn Storage::get_stored_persisted_lsn() const {
   const Manifest& manifest = store_->get_manifest();
   const bool is_same_log = newest_segment_.log_id == manifest.anchor.log_id;
-  return std::max(manifest.persisted_lsn, is_same_log ? stored_persisted_lsn_ : 0);
+  return std::max({manifest.persisted_lsn, is_same_log ? stored_persisted_lsn_ : 0,
+                   log_ != nullptr ? log_->get_scanned_persisted_lsn() : 0});
 }
 
 void Storage::set_persisted_lsn(Lsn lsn) {
   persisted_lsn_ = lsn;
+  if (log_ != nullptr) log_->set_persisted_lsn(lsn);
   if (writer_ != nullptr) writer_->commit_if_persisted(lsn);
 }
 

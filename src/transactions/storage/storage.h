@@ -123,8 +123,8 @@ class Storage {
   // The checkpoint is fuzzy: the image is consistent only once the log has reached this LSN. It
   // exceeds the last LSN only after an import.
   Lsn get_consistent_lsn() const;
-  // The highest value of set_persisted_lsn in the manifest or the metadata, which gets it once per
-  // scrub_interval.
+  // The highest value of set_persisted_lsn in the manifest, in the metadata, which gets it once per
+  // scrub_interval, or in a frame that the log had when it was opened.
   Lsn get_stored_persisted_lsn() const;
   // Meaningless if there is no checkpoint.
   ByteView get_snapshot() const { return store_->get_manifest().snapshot; }
