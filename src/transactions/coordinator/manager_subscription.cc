@@ -16,6 +16,10 @@ constexpr Duration kMinInquiryInterval = 4s;
 // Long enough to reach a live replica after the loss of one host, without parsing the file.
 constexpr Duration kReloadDelay = 500ms;
 constexpr size_t kMinRefusingHostCount = 5;
+// After an unanswered heartbeat: the delay until the client also testifies through a replica, and
+// the further one until it probes the manager.
+constexpr Duration kWitnessLinkDelay = 1s;
+constexpr Duration kProbeDelay = 3s;
 
 // A server's membership may have an invalid address.
 std::string get_host_or_address(const std::string& address) {
@@ -63,7 +67,10 @@ void ManagerSubscription::handle_manager_answer() {
 void ManagerSubscription::schedule_heartbeat() {
   heartbeat_timer_.start_after(kWitnessHeartbeatInterval, [this] {
     channel_.get_channel().send(WitnessHeartbeat{});
-    heartbeat_timer_.start_after(kWitnessHeartbeatInterval, [this] { probe_manager(); });
+    heartbeat_timer_.start_after(kWitnessLinkDelay, [this] {
+      witness_link_.start();
+      heartbeat_timer_.start_after(kProbeDelay, [this] { probe_manager(); });
+    });
   });
 }
 
@@ -112,6 +119,7 @@ Status ManagerSubscription::handle_message(ByteView message) {
     return {};
   }
   if (decode_message<WitnessHeartbeat>(message)) {
+    witness_link_.stop();
     schedule_heartbeat();
     return {};
   }

@@ -32,6 +32,7 @@ struct WitnessHeartbeat {
   MINITX_FIELDS()
 };
 
-inline constexpr Duration kWitnessHeartbeatInterval = 4s;
+// Below kMaxWitnessAttemptTime, for which a restart waits before its poll.
+inline constexpr Duration kWitnessHeartbeatInterval = 2s;
 
 }  // namespace minitx
