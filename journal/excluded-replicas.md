@@ -90,3 +90,8 @@ A path over two relays is not followed. The poll is bounded in time, so a witnes
 ### Shared hosts
 
 The review also found that a manager on the host of both A and B counted as independent, although C on another host could survive the revert of that one disk. That node now waits.
+
+## Only an exclusion in memory counts
+
+The remaining loss was not forced, because 0.4.0 waited. An exclusion from a disk or from etcd now counts only with `managers_have_own_disks`, so the rule on shared hosts is gone,
+and the markers and witnesses above matter only under that setting. [EXCL1](bugs/EXCL1.md) has the rule and its cost.

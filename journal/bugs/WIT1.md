@@ -11,3 +11,19 @@
 **Cost.** None.
 
 **Test.** `OldDiskTest.AnswerAfterThePollTimeoutEndsTheWait`.
+
+## In 0.5.0: a running manager missed a client that reached only the restarted replica
+
+**Found by** an independent model-run test of suspected losses, on real processes.
+
+**How it showed.** A sole replica restarted on a snapshot, and served old bytes. A client with a proof ran, and reached that host but not the manager.
+
+**Cause.** The client's witness link had ended with the replica, and its next attempt can take 2.25 s. The leader waited for clients only after its first replica.
+
+**Fix.** Every poll of the clients starts 2.65 s after the node's last replica has registered.
+
+**Rejected.** Waiting only if the leader knows of a witness link: a client that has just lost the manager has none yet.
+
+**Cost.** Each restart that polls the clients takes that long, also a first start and the restart of a killed sole replica. Failovers among voters and graceful restarts under a running leader do not poll.
+
+**Test.** `ClientWitnessTest.RestartWaitsForTheAttemptOfAWitnessLink` and `RunningManagerAsksAClientThroughAReplica`.

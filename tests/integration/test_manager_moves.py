@@ -38,6 +38,37 @@ def test_file_from_before_add_managers_changes_no_manager(cluster, hosts):
     assert "is outdated" in get_error("replace", "--host", hosts[0], "--with", hosts[3])
 
 
+def test_manager_moves_if_the_file_of_add_managers_is_lost(cluster, hosts):
+    old_text = cluster.cluster_file.read_text()
+    cluster.run("add-managers", "--no-start")
+    cluster.stop("--host", hosts[0], "--kill")
+    cluster.cluster_file.write_text(old_text)
+    arguments = ["replace", "--host", hosts[0], "--with", hosts[3]]
+    assert "run `minitx up` there" in cluster.run(*arguments, check=False).stdout
+    for index in [1, 2]:
+        cluster.start("--manager", index)
+    wait_until(lambda: all(node["available"] for node in cluster.get_status()["nodes"]), "service")
+    cluster.run(*arguments)
+    cluster.wait_until_healthy()
+
+
+def test_excluded_replica_approves_no_move_of_the_only_manager(allocate_cluster, hosts):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:3])
+    cluster.wait_until_healthy()
+    cluster.stop("--host", hosts[2], "--kill")
+    wait_until(lambda: all(any(replica["excluded"] for replica in node["replicas"])
+                           for node in cluster.get_status()["nodes"]), "the exclusions")
+    cluster.stop("--host", hosts[0], "--kill")
+    cluster.run("up", "--host", hosts[2], "--timeout", "100ms", check=False)
+    arguments = ["replace", "--manager", 0, "--with", hosts[3]]
+    wait_until(lambda: "an excluded replica cannot approve" in cluster.run(
+        *arguments, check=False).stderr, "the refusal")
+    cluster.stop("--host", hosts[1], "--kill")
+    cluster.run("up", "--host", hosts[1], "--timeout", "100ms", check=False)
+    wait_until(lambda: cluster.run(*arguments, check=False).returncode == 0, "the move")
+    cluster.run("resume", "--without", hosts[0], "--disks-destroyed")
+
+
 def test_move_of_the_only_manager_reaches_a_node_that_the_file_lacks(cluster, hosts):
     old_text = cluster.cluster_file.read_text()
     cluster.run("add-nodes", "--nodes", 1)

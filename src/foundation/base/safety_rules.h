@@ -47,7 +47,14 @@ enum class SafetyRule : uint8_t {
   kCompleteSurvivor,   // A sole survivor resumes only with a proof that it is complete.
   kReplacementQuorum,  // The replicas that a replacement leaves hold a quorum.
   kStoredInclusion,    // An excluded replica counts only once the managers have stored its return.
-  kIndependentManagers,  // No election relies on an exclusion that one reverted host could restore.
+  kIndependentManagers,  // No election relies on an exclusion that reverted disks could restore.
+  kWitnessReconnection,  // The poll of the clients starts once they have had the time to reconnect.
+  kSyncedReplacement,    // A new replica follows only once the remaining ones have synced its
+                         // address.
+  kDroppedReplacement,   // A replacement that a majority of voters has lacked takes no effect.
+  kListedReplicas,       // A restart waits for a replica that only cluster.toml lists.
+  kUnreplacedManagers,   // Managers that may have been replaced confirm no ballot.
+  kReplicaGenerations,   // Of the processes at one address, only the latest counts.
   kFinishedMove,         // No replica is promoted between the swap and the end of a move.
   kPairedLearner,      // A learner replaces a replica only while the primary counts the two as one.
   kSyncedMembership,   // A change succeeds only once a majority of each affected node has it.

@@ -9,10 +9,12 @@
 #include "cli/cluster_options.h"
 #include "cli/etcd_state.h"
 #include "config/address.h"
+#include "config/files.h"
 #include "config/text.h"
 #include "control/former_addresses.h"
 #include "control/manager_list.h"
 #include "control/quorum.h"
+#include "control/replacement_rule.h"
 
 namespace minitx::cli {
 namespace {
@@ -88,6 +90,48 @@ Status check_answer_counts(const ClusterConfig& config, const ReplicaSurvey& sur
   return check_node_quorums(
       config, survey.membership, accepts_half, "too few replicas answer to move a manager",
       [&](const std::string& address) { return survey.managers_by_replica.contains(address); });
+}
+
+// Fails if the majority of a node, among the replicas with `statuses`, needs an excluded replica.
+Status check_exclusions(const ClusterConfig& config,
+                        const std::map<std::string, ReplicaStatus>& statuses) {
+  for (NodeId node_id = 0; config.etcd_endpoints.empty() && node_id < config.nodes.size();
+       ++node_id) {
+    const std::vector<ReplicaConfig>& replicas = config.nodes[node_id].replicas;
+    std::vector<ReplicaStatus> node_statuses;
+    for (const ReplicaConfig& replica : replicas) {
+      const auto found = statuses.find(replica.address);
+      node_statuses.push_back(found == statuses.end() ? ReplicaStatus{} : found->second);
+    }
+    const size_t absent_index =
+        std::ranges::find(node_statuses, ReplicaRole::kDown, &ReplicaStatus::role) -
+        node_statuses.begin();
+    for (size_t index = 0; absent_index < replicas.size() && index < replicas.size(); ++index) {
+      if (index == absent_index || !is_known_as_excluded(node_statuses, index)) continue;
+      return make_error(StatusCode::kFailedPrecondition,
+                        "an excluded replica cannot approve the move of a manager: node_id={} "
+                        "excluded_address={}; start replica {}, and repeat this command. If its "
+                        "disk is destroyed, restart the node's other replicas first, and run "
+                        "`minitx resume` afterwards",
+                        node_id, replicas[index].address, replicas[absent_index].address);
+    }
+  }
+  return {};
+}
+
+std::map<std::string, ReplicaStatus> poll_surveyed_replicas(AdministrationClient& client,
+                                                            const ReplicaSurvey& survey) {
+  std::vector<std::pair<NodeId, std::string>> targets;
+  for (const ClusterProcess& process : list_processes(client.get_config())) {
+    if (survey.managers_by_replica.contains(process.address))
+      targets.emplace_back(*process.node_id, process.address);
+  }
+  std::vector<ReplicaStatus> replicas = client.poll_replicas(targets);
+  std::map<std::string, ReplicaStatus> statuses;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    statuses[targets[index].second] = std::move(replicas[index]);
+  }
+  return statuses;
 }
 
 // The file may be older than earlier moves of the manager at `index`, whose addresses the replicas
@@ -180,16 +224,41 @@ StatusOr<size_t> request_approval(AdministrationClient& client, const ManagerLis
     auto answers = client.announce_managers(request);
     const size_t missing_count = std::erase_if(
         answers, [](const auto& answer) { return answer.second.role == ReplicaRole::kDown; });
-    const Status status =
+    Status status =
         check_node_quorums(config, survey.membership, accepts_half,
                            "too few replicas have stored the move of the manager",
                            [&](const std::string& address) { return answers.contains(address); });
+    if (status.ok()) status = check_exclusions(config, answers);
     if (status.ok()) return missing_count;
     if (attempt_count == kMaxAnnouncementCount) return status;
   }
 }
 
 }  // namespace
+
+StatusOr<bool> fetch_added_managers(MembershipEditor& editor) {
+  ClusterConfig config = editor.get_config();
+  const std::vector<std::string>& addresses = editor.get_membership().managers;
+  if (config.managers.size() != 1 || addresses.size() <= 1 ||
+      addresses.front() != config.managers.front().address) {
+    return false;
+  }
+  // The host of a running manager has the current file.
+  MINITX_ASSIGN_OR_RETURN(const bool is_any_running, has_unlisted_manager(config, addresses));
+  if (is_any_running) return false;
+  std::vector<std::string> hosts;
+  std::ranges::transform(std::span(addresses).subspan(1), std::back_inserter(hosts),
+                         get_address_host);
+  MINITX_RETURN_IF_ERROR(place_managers(
+      hosts, get_parent_directory(config.managers.front().data_directory),
+      [&](const std::string&) { return addresses[config.managers.size()]; }, config));
+  MINITX_RETURN_IF_ERROR(editor.save_managers(config.managers));
+  fmt::print(
+      "added {} to {}, which `add-managers` had not reached; install that file on their "
+      "hosts, and run `minitx up` there\n",
+      format_count(hosts.size(), "manager"), escape_text(editor.get_cluster_file()));
+  return true;
+}
 
 StatusOr<bool> move_manager(MembershipEditor& editor, MovePlanner& planner, ClusterProcess manager,
                             const std::string& data_directory) {
@@ -206,6 +275,8 @@ StatusOr<bool> move_manager(MembershipEditor& editor, MovePlanner& planner, Clus
   MINITX_RETURN_IF_ERROR(editor.validate_change(config));
   MINITX_RETURN_IF_ERROR(
       check_move(editor.get_config(), make_manager_list(config.managers), survey));
+  MINITX_RETURN_IF_ERROR(
+      check_exclusions(config, poll_surveyed_replicas(editor.get_client(), survey)));
   // The move cannot be undone, so it does not start if the file cannot be written.
   MINITX_RETURN_IF_ERROR(editor.save_nodes(config.nodes));
   const bool lacks_majority = !check_answer_counts(config, survey, /*accepts_half=*/false).ok();

@@ -12,4 +12,8 @@ namespace minitx::cli {
 StatusOr<bool> move_manager(MembershipEditor& editor, MovePlanner& planner, ClusterProcess manager,
                             const std::string& data_directory);
 
+// Writes the managers that editor.get_membership() has added to the file's only one. Returns
+// whether it did, which it does only if none of them runs.
+StatusOr<bool> fetch_added_managers(MembershipEditor& editor);
+
 }  // namespace minitx::cli

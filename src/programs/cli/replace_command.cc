@@ -26,11 +26,14 @@ class Replacer {
       : options_(options), planner_(std::move(hosts)), editor_(std::move(editor)) {}
 
   Status replace_processes() {
-    const ClusterReport report = editor_.get_client().poll_managers();
+    ClusterReport report = editor_.get_client().poll_managers();
+    bool awaits_added_managers = false;
     if (report.has_leader()) {
       MINITX_RETURN_IF_ERROR(editor_.fetch_membership());
     } else {
       editor_.survey_replicas();
+      MINITX_ASSIGN_OR_RETURN(awaits_added_managers, fetch_added_managers(editor_));
+      if (awaits_added_managers) report = editor_.get_client().poll_managers();
     }
     MINITX_ASSIGN_OR_RETURN(const auto processes,
                             select_processes(editor_.get_config(), options_.filter));
@@ -42,7 +45,7 @@ class Replacer {
       return move_managers(processes, report).status();
     }
     MINITX_ASSIGN_OR_RETURN(const bool have_started, move_managers(processes, report));
-    if (!have_started) {
+    if (!have_started || awaits_added_managers) {
       return {StatusCode::kUnavailable,
               "no replica has moved yet; start the new manager, and repeat this command"};
     }

@@ -148,6 +148,8 @@ Scenario generate_scenario(Random& random) {
   scenario.manager = generate_manager_options(random);
   if (random.draw_chance(0.08)) scenario.backup_interval = {1ms, 300ms};
   scenario.replica.exclusion_delay = random.draw_choice<Duration>({20ms, 200ms, 8s});
+  // With the default, most faults of a run find the node still waiting for its poll.
+  if (random.draw_chance(0.9)) scenario.manager.witness_attempt_timeout = 0s;
   return scenario;
 }
 

@@ -7,12 +7,15 @@
 // that it lacks, and each later Report follows the FailureEntries that it may lack.
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "control/exclusion.h"
 #include "control/log_position.h"
 #include "control/replica_status.h"
+#include "env/scheduler.h"
 #include "protocol/handshake.h"
 #include "protocol/primary_term.h"
 
@@ -20,6 +23,23 @@ namespace minitx {
 
 // The Hello::sender_id of a replica that has tried every manager without reaching a leader.
 inline constexpr uint64_t kLeaderlessSenderId = ~uint64_t{0};
+
+// Orders the processes that have had one replica's address. The managers issue a higher one to each
+// new process, and only the highest counts toward a quorum. 0 stands for none.
+using Generation = uint64_t;
+
+// Raises each element of `known` to that of `other`. Both are indexed like a node's replicas, and
+// missing elements are 0. Returns whether `known` has changed.
+inline bool merge_generations(std::span<const Generation> other, std::vector<Generation>& known) {
+  bool has_changed = false;
+  for (size_t index = 0; index < std::min(other.size(), kMaxReplicaCount); ++index) {
+    if (other[index] <= (index < known.size() ? known[index] : 0)) continue;
+    known.resize(std::max(known.size(), index + 1));
+    known[index] = other[index];
+    has_changed = true;
+  }
+  return has_changed;
+}
 
 struct Registration {
   static constexpr MessageType kType = 128;
@@ -67,23 +87,44 @@ struct Report {
   Exclusion exclusion;  // Only of a primary.
   // Requests would wait for the disk; see ReplicaOptions::max_primary_unloaded_bytes.
   bool lacks_image = false;
+  // The process follows no primary until it gets CurrentBallot::is_confirmed.
+  bool awaits_confirmation = false;
+  // The last CurrentBallot::round of this connection.
+  uint64_t round = 0;
+  Generation generation = 0;
+  // By replica index: the highest generations that the process knows.
+  std::vector<Generation> generations;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
                 reaches_follower_majority, last_position, persisted_position, checked_positions,
-                conflict_lsn, watermark_lsn, answering_manager_count, exclusion, lacks_image)
+                conflict_lsn, watermark_lsn, answering_manager_count, exclusion, lacks_image,
+                awaits_confirmation, round, generation, generations)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
 struct CurrentBallot {
   static constexpr MessageType kType = 130;
   Ballot ballot = 0;
-  // No primary has had a higher ballot, even if the manager started from an old state.
+  // No primary has had a higher ballot, even if the manager started from an old state or has been
+  // replaced, and no quorum can count a predecessor of the receiver.
   bool is_confirmed = false;
   // The logs of a majority have diverged from the receiver's, which may therefore be replaced.
   bool diverges_from_majority = false;
   // The receiver compares these with its log.
   std::vector<PersistedPosition> persisted_positions;
   Exclusion stored_exclusion;
-  MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, persisted_positions, stored_exclusion)
+  // Grows with each admission of a restarted replica. A Report that returns it is later than that.
+  uint64_t round = 0;
+  Generation generation = 0;            // Of the receiver.
+  std::vector<Generation> generations;  // By replica index.
+  MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, persisted_positions, stored_exclusion,
+                round, generation, generations)
+};
+
+// A later process has the receiver's address. The receiver continues as if it had restarted, and is
+// admitted again only while that process is absent.
+struct Superseded {
+  static constexpr MessageType kType = 145;
+  MINITX_FIELDS()
 };
 
 // Makes the receiver the primary of `ballot`, if its log still ends at `last_lsn` and
@@ -95,7 +136,9 @@ struct Promote {
   // The positions that are persisted, or may be.
   std::vector<LogPosition> positions;
   Exclusion stored_exclusion;
-  MINITX_FIELDS(ballot, last_lsn, positions, stored_exclusion)
+  // By replica index: the time since the last Report. It counts toward exclusion_delay.
+  std::vector<Duration> report_ages;
+  MINITX_FIELDS(ballot, last_lsn, positions, stored_exclusion, report_ages)
 };
 
 // Asks the primary of `ballot` to replicate its whole log and resign. The next ballot is stored,

@@ -50,6 +50,25 @@ void move_replica(NodeId node_id, uint32_t replica_index, ReplicaConfig destinat
   merge_replacement({node_id, replica_index, membership.version + 1, {source.address}}, membership);
 }
 
+void restore_replica(NodeId node_id, uint32_t replica_index, const Membership& source,
+                     Membership& membership) {
+  membership.nodes[node_id].replicas[replica_index] = source.nodes[node_id].replicas[replica_index];
+  std::erase_if(membership.replacements, [&](const Replacement& replacement) {
+    return get_key(replacement) == ReplacementKey(node_id, replica_index);
+  });
+  merge_replacement(get_replacement(source, node_id, replica_index), membership);
+}
+
+std::optional<uint32_t> find_former_replica(const Membership& membership, NodeId node_id,
+                                            const std::string& address) {
+  if (node_id >= membership.nodes.size()) return std::nullopt;
+  for (uint32_t index = 0; index < membership.nodes[node_id].replicas.size(); ++index) {
+    const Replacement moves = get_replacement(membership, node_id, index);
+    if (std::ranges::count(moves.former_addresses, address) != 0) return index;
+  }
+  return std::nullopt;
+}
+
 std::span<const std::string> get_former_managers(const Membership& membership) {
   const std::vector<Replacement>& replacements = membership.replacements;
   if (replacements.empty() || replacements.back().node_id != kManagerNodeId) return {};

@@ -2,6 +2,7 @@
 // again. A process that still runs at one would count as the new member, with an old state.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 
@@ -22,6 +23,13 @@ void merge_replacement(const Replacement& replacement, Membership& membership);
 // Gives the replica a new configuration, as a change of the next membership version.
 void move_replica(NodeId node_id, uint32_t replica_index, ReplicaConfig destination,
                   Membership& membership);
+
+// Gives the replica the configuration and the former addresses that it has in `source`.
+void restore_replica(NodeId node_id, uint32_t replica_index, const Membership& source,
+                     Membership& membership);
+// Returns the index of the node's replica that has had `address` before a move.
+std::optional<uint32_t> find_former_replica(const Membership& membership, NodeId node_id,
+                                            const std::string& address);
 
 std::span<const std::string> get_former_managers(const Membership& membership);
 bool is_former_manager(const Membership& membership, const std::string& address);

@@ -30,6 +30,13 @@ size_t get_replacement_quorum(std::span<const ReplicaStatus> replicas, size_t re
   return std::clamp<size_t>(remaining_count, 1, get_majority_count(replicas.size()));
 }
 
+bool is_known_as_excluded(std::span<const ReplicaStatus> replicas, size_t replica_index) {
+  return std::ranges::any_of(replicas, [&](const ReplicaStatus& other) {
+    return &other != &replicas[replica_index] &&
+           other.known_exclusion.replica_index == replica_index;
+  });
+}
+
 Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas,
                          size_t replica_index) {
   if (replicas.size() == 1) {

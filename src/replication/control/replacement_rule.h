@@ -18,4 +18,9 @@ size_t get_replacement_quorum(std::span<const ReplicaStatus> replicas, size_t re
 Status check_replacement(NodeId node_id, std::span<const ReplicaStatus> replicas,
                          size_t replica_index);
 
+// Returns whether one of a node's `replicas` knows the one at `replica_index` as excluded. Managers
+// that are replaced without their knowledge keep relying on that exclusion, so the excluded replica
+// must not count toward the approval of a move.
+bool is_known_as_excluded(std::span<const ReplicaStatus> replicas, size_t replica_index);
+
 }  // namespace minitx

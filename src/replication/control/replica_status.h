@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/latency_histogram.h"
 #include "base/lsn.h"
+#include "control/exclusion.h"
 #include "protocol/contention_report.h"
 
 namespace minitx {
@@ -73,6 +74,8 @@ struct ReplicaStatus {
   bool is_declared_destroyed = false;
   // Only in the manager's view: the other replicas can restart the node without this one.
   bool is_excluded = false;
+  // The last CurrentBallot::stored_exclusion that this process has received.
+  Exclusion known_exclusion;
   Lsn last_lsn = 0;
   // Synced on this replica's disk.
   Lsn synced_lsn = 0;
@@ -96,8 +99,9 @@ struct ReplicaStatus {
   MINITX_FIELDS(role, pid, ballot, is_serving, has_primary, is_fenced, is_intact, is_truncating,
                 is_blank, is_catching_up, is_disk_full, is_commit_stalled, declines_promotion,
                 is_stopping, is_handing_over, may_reconnect, is_declared_destroyed, is_excluded,
-                last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes, copy_total_bytes,
-                problem, connected_follower_count, lock_count, statistics, histograms, contention)
+                known_exclusion, last_lsn, synced_lsn, persisted_lsn, checkpoint_lsn, copied_bytes,
+                copy_total_bytes, problem, connected_follower_count, lock_count, statistics,
+                histograms, contention)
 };
 
 // Returns whether the replica counts toward a quorum.

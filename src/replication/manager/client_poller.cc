@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/safety_rules.h"
+
 namespace minitx {
 
 ClientPoller::PeerId ClientPoller::add_peer(MessageChannel& channel) {
@@ -30,9 +32,12 @@ void ClientPoller::extend_reconnection_period() {
       compute_deadline(reconnection_start_time_, options_.client_reconnect_timeout);
 }
 
-void ClientPoller::poll_node(NodeId node_id, std::function<void()> on_done) {
-  requests_[node_id] = {.on_done = std::move(on_done)};
-  if (!timer_.is_pending()) timer_.defer([this] { start_poll(); });
+void ClientPoller::poll_node(NodeId node_id, TimePoint attach_time, std::function<void()> on_done) {
+  const Duration delay = is_rule_enabled(SafetyRule::kWitnessReconnection)
+                             ? options_.witness_attempt_timeout + options_.client_reconnect_timeout
+                             : Duration::zero();
+  requests_[node_id] = {.min_start_time = attach_time + delay, .on_done = std::move(on_done)};
+  if (!is_polling_) timer_.defer([this] { start_poll(); });
 }
 
 PollState ClientPoller::get_state(NodeId node_id) const {
@@ -40,10 +45,22 @@ PollState ClientPoller::get_state(NodeId node_id) const {
   return found == requests_.end() ? PollState::kNotRequested : found->second.state;
 }
 
+// The nodes whose replicas have registered within client_reconnect_timeout share one poll.
+std::optional<TimePoint> ClientPoller::find_start_time() const {
+  std::vector<TimePoint> times;
+  for (const auto& [node_id, request] : requests_) {
+    if (request.state == PollState::kQueued) times.push_back(request.min_start_time);
+  }
+  if (times.empty()) return std::nullopt;
+  const TimePoint max_time = std::ranges::min(times) + options_.client_reconnect_timeout;
+  std::erase_if(times, [max_time](TimePoint time) { return time > max_time; });
+  return std::max(std::ranges::max(times), reconnection_end_time_);
+}
+
 std::vector<NodeId> ClientPoller::advance_requests(PollState old_state, PollState new_state) {
   std::vector<NodeId> node_ids;
   for (auto& [node_id, request] : requests_) {
-    if (request.state != old_state) continue;
+    if (request.state != old_state || request.min_start_time > scheduler_.get_time()) continue;
     request.state = new_state;
     node_ids.push_back(node_id);
   }
@@ -51,11 +68,13 @@ std::vector<NodeId> ClientPoller::advance_requests(PollState old_state, PollStat
 }
 
 void ClientPoller::start_poll() {
-  if (scheduler_.get_time() < reconnection_end_time_) {
-    return timer_.start_at(reconnection_end_time_, [this] { start_poll(); });
+  const std::optional<TimePoint> start_time = find_start_time();
+  if (!start_time) return;
+  if (scheduler_.get_time() < *start_time) {
+    return timer_.start_at(*start_time, [this] { start_poll(); });
   }
   std::vector<NodeId> node_ids = advance_requests(PollState::kQueued, PollState::kRunning);
-  if (node_ids.empty()) return;
+  is_polling_ = true;
   poll_start_time_ = scheduler_.get_time();
   start_poll_timeout();
   poll_.start_poll(std::move(node_ids), [this] { timer_.defer([this] { finish_poll(); }); });
@@ -67,6 +86,7 @@ void ClientPoller::start_poll_timeout() {
 }
 
 void ClientPoller::finish_poll() {
+  is_polling_ = false;
   timer_.defer([this] { start_poll(); });
   for (const NodeId node_id : advance_requests(PollState::kRunning, PollState::kEnded)) {
     // The callback may erase its request.

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "control/proof_poll.h"
 #include "manager/manager_options.h"
@@ -31,8 +32,10 @@ class ClientPoller {
   // A client has subscribed again, so others may be in the accept queue.
   void extend_reconnection_period();
 
-  // Runs `on_done`, in a later event, after a poll that has started after this call.
-  void poll_node(NodeId node_id, std::function<void()> on_done);
+  // Runs `on_done`, in a later event, after a poll that has started after this call. A client may
+  // reach only the replica that has registered at `attach_time`, so the poll also starts only once
+  // every client has had the time to notice a dead connection and to complete one attempt.
+  void poll_node(NodeId node_id, TimePoint attach_time, std::function<void()> on_done);
   // Resets the node's state to PollState::kNotRequested.
   void forget_node(NodeId node_id) { requests_.erase(node_id); }
   PollState get_state(NodeId node_id) const;
@@ -40,12 +43,15 @@ class ClientPoller {
  private:
   struct Request {
     PollState state = PollState::kQueued;
+    TimePoint min_start_time;
     std::function<void()> on_done;
   };
 
   // Returns the time `timeout` from now, but at most max_client_wait after `start_time`.
   TimePoint compute_deadline(TimePoint start_time, Duration timeout) const;
-  // Returns the nodes whose state has changed.
+  // Returns std::nullopt if no request is queued.
+  std::optional<TimePoint> find_start_time() const;
+  // Skips the requests whose min_start_time is ahead. Returns the nodes whose state has changed.
   std::vector<NodeId> advance_requests(PollState old_state, PollState new_state);
   void start_poll();
   void start_poll_timeout();
@@ -58,6 +64,8 @@ class ClientPoller {
   TimePoint reconnection_start_time_;
   TimePoint reconnection_end_time_ = TimePoint::min();
   TimePoint poll_start_time_;
+  // From the start of a poll until finish_poll.
+  bool is_polling_ = false;
   // Pending while a request is queued or a poll is running.
   Timer timer_;
 };

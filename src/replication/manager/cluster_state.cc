@@ -17,6 +17,8 @@ constexpr char kHeaderKey[] = "header";
 constexpr char kBallotsKey[] = "ballots";
 constexpr char kCopiesKey[] = "copies";
 constexpr char kExclusionsKey[] = "exclusions";
+constexpr char kGenerationsKey[] = "generations";
+constexpr char kProofKeysKey[] = "proof_keys";
 constexpr char kReplacementsKey[] = "replacements";
 constexpr char kServersKey[] = "servers";
 constexpr char kAcknowledgedKey[] = "acknowledged";
@@ -137,7 +139,8 @@ Status load_failure_log(std::span<const FailureEntry> entries, FailureLog& failu
 }  // namespace
 
 StateChange compute_change(const ClusterState& old_state, const ClusterState& new_state) {
-  StateChange change{.acknowledged_membership_version = new_state.acknowledged_membership_version};
+  StateChange change{.acknowledged_membership_version = new_state.acknowledged_membership_version,
+                     .proof_keys = new_state.proof_keys};
   if (old_state.membership.version != new_state.membership.version) {
     change.membership = new_state.membership;
   }
@@ -151,6 +154,7 @@ void apply_change(const StateChange& change, ClusterState& state) {
   if (change.membership) state.membership = *change.membership;
   if (change.ballots) state.ballots = *change.ballots;
   state.acknowledged_membership_version = change.acknowledged_membership_version;
+  state.proof_keys = change.proof_keys;
   for (const FailureEntry& entry : change.failure_entries.entries) {
     state.failure_log.append_entry(entry);
   }
@@ -184,8 +188,12 @@ std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState&
   append_column(kContinuityKey, &BallotRecord::own_ballot);
   append_column(kExclusionsKey, &BallotRecord::exclusion);
   append_column(kUnrevertedKey, &BallotRecord::is_exclusion_unreverted);
+  append_column(kGenerationsKey, &BallotRecord::generations);
   if (old_state.acknowledged_membership_version != new_state.acknowledged_membership_version) {
     values.emplace_back(kAcknowledgedKey, encode(new_state.acknowledged_membership_version));
+  }
+  if (old_state.proof_keys != new_state.proof_keys) {
+    values.emplace_back(kProofKeysKey, encode(new_state.proof_keys));
   }
   // This value directly precedes the header, because the ids of planned nodes follow node_count.
   if (Bytes record = encode_server_record(new_state.membership);
@@ -232,6 +240,9 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
     MINITX_RETURN_IF_ERROR(
         decode_value(values, kAcknowledgedKey, state.acknowledged_membership_version));
   }
+  if (values.contains(kProofKeysKey)) {
+    MINITX_RETURN_IF_ERROR(decode_value(values, kProofKeysKey, state.proof_keys));
+  }
   if (values.contains(kReplacementsKey)) {
     MINITX_RETURN_IF_ERROR(decode_value(values, kReplacementsKey, state.membership.replacements));
   }
@@ -249,6 +260,7 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
   MINITX_RETURN_IF_ERROR(decode_column(values, kExclusionsKey, &BallotRecord::exclusion, state));
   MINITX_RETURN_IF_ERROR(
       decode_column(values, kUnrevertedKey, &BallotRecord::is_exclusion_unreverted, state));
+  MINITX_RETURN_IF_ERROR(decode_column(values, kGenerationsKey, &BallotRecord::generations, state));
   std::vector<FailureEntry> entries;
   MINITX_RETURN_IF_ERROR(decode_chunks(kFailures, values, header.failure_epoch, entries));
   MINITX_RETURN_IF_ERROR(load_failure_log(entries, state.failure_log));

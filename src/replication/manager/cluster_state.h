@@ -6,10 +6,12 @@
 //   continuity    the own_ballot of each node
 //   exclusions    an Exclusion per node
 //   unreverted    the is_exclusion_unreverted of each node
+//   generations   the generations of each node
 //   nodes/<n>     the NodeConfig of 64 nodes
 //   replacements  Membership::replacements, once there are any
 //   servers       the managers and the planned nodes of the Membership
 //   acknowledged  acknowledged_membership_version, unless it is 0
+//   proof_keys    ClusterState::proof_keys
 //   failures/<n>  256 failure entries
 //
 // A change rewrites only the values that it affects. The header is written last, and whatever lies
@@ -48,8 +50,11 @@ struct BallotRecord {
   // another server or may have lost a stored change.
   Ballot own_ballot = 0;
   Exclusion exclusion;
-  // The exclusion is active, and no manager's reverted disk can have brought it back.
+  // The exclusion is active, both other replicas have reported that they know it, and the managers
+  // have kept it in memory since.
   bool is_exclusion_unreverted = false;
+  // By replica index: the highest Generation issued. Missing elements are 0.
+  std::vector<uint64_t> generations;
   bool operator==(const BallotRecord&) const = default;
   MINITX_FIELDS(ballot, persisted_lsn)
 };
@@ -62,6 +67,8 @@ struct ClusterState {
   // Set by a second write, before a tool learns that its change is stored. A copy of the state
   // cannot otherwise tell whether a majority has stored its membership.
   uint64_t acknowledged_membership_version = 0;
+  // The keys of the persistence proofs under the latest cluster tokens, oldest first.
+  std::vector<Bytes> proof_keys;
 };
 
 // The difference between a state and a later one.
@@ -70,6 +77,7 @@ struct StateChange {
   std::optional<std::vector<BallotRecord>> ballots;
   FailureEntries failure_entries;
   uint64_t acknowledged_membership_version = 0;
+  std::vector<Bytes> proof_keys;
 
   bool is_empty() const { return !membership && !ballots && failure_entries.entries.empty(); }
 };

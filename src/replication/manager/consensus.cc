@@ -206,10 +206,7 @@ void Consensus::count_votes() {
     changes.emplace(kContinuityKey, Bytes());
   }
   const size_t voter_count = std::ranges::count_if(votes, &PeerStatus::is_voter);
-  if (!is_majority(voter_count, get_manager_count()) &&
-      (state_count == 1 || !is_restart_quorum(state_count, get_manager_count()))) {
-    changes.emplace(kUnrevertedKey, Bytes());
-  }
+  if (!is_majority(voter_count, get_manager_count())) changes.emplace(kUnrevertedKey, Bytes());
   const size_t merged_count = std::ranges::count_if(votes, &PeerStatus::has_merged_state);
   status_.has_merged_state = std::exchange(has_only_state_, false) ||
                              merged_count >= get_majority_count(get_manager_count());

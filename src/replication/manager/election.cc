@@ -147,6 +147,12 @@ size_t count_voters(const RecoveryEvidence& evidence, const CopyStates& copies) 
   return voter_count;
 }
 
+bool awaits_unknown_replica(const RecoveryEvidence& evidence) {
+  return !evidence.unknown_address.empty() &&
+         !evidence.destroyed_addresses.contains(evidence.unknown_address) &&
+         is_rule_enabled(SafetyRule::kListedReplicas);
+}
+
 QuorumKind find_quorum(const RecoveryEvidence& evidence, const CopyStates& copies) {
   bool has_candidate = false;
   bool has_voting_candidate = false;
@@ -159,6 +165,7 @@ QuorumKind find_quorum(const RecoveryEvidence& evidence, const CopyStates& copie
   if (has_voting_candidate && is_majority(count_voters(evidence, copies), copies.size())) {
     return QuorumKind::kVoters;
   }
+  if (awaits_unknown_replica(evidence)) return QuorumKind::kNone;
   if (has_restart_quorum(evidence, copies)) return QuorumKind::kRestart;
   if (has_exclusion_quorum(evidence, copies)) return QuorumKind::kExclusion;
   return has_complete_survivor(evidence, copies) ? QuorumKind::kSurvivor : QuorumKind::kNone;

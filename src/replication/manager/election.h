@@ -41,6 +41,8 @@ CopyStates classify_copies(const RecoveryEvidence& evidence);
 // In these functions, `copies` is the result of classify_copies, with any elements set to
 // kUnfenced.
 QuorumKind find_quorum(const RecoveryEvidence& evidence, const CopyStates& copies);
+// Returns whether evidence.unknown_address is set, and is not declared destroyed.
+bool awaits_unknown_replica(const RecoveryEvidence& evidence);
 size_t count_voters(const RecoveryEvidence& evidence, const CopyStates& copies);
 // Returns the index of the replica to promote. Its log is the best of some quorum (S13). Among
 // such replicas it avoids the ones that stop or decline, the ones with a higher failure_count, and

@@ -3,10 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "base/safety_rules.h"
-#include "config/address.h"
 
 namespace minitx {
 namespace {
@@ -20,23 +17,9 @@ FailureEntry make_inclusion_marker(NodeId node_id, const Exclusion& end) {
           .term_id = uint64_t{end.ballot} << 32 | end.sequence_number};
 }
 
-// If all three replicas share a host, waiting for the third does not survive the revert of its
-// disk.
-bool shares_host_with_manager(const Membership& membership, NodeId node_id, size_t excluded_index) {
-  const std::vector<ReplicaConfig>& replicas = membership.nodes[node_id].replicas;
-  const auto get_host = [&](size_t offset) {
-    return get_address_host(replicas[(excluded_index + offset) % replicas.size()].address);
-  };
-  return std::ranges::any_of(membership.managers, [&](const std::string& address) {
-    const std::string host = get_address_host(address);
-    if (host == get_host(1) && host == get_host(2)) return host != get_host(0);
-    return host == get_host(1) || host == get_host(2);
-  });
-}
-
 }  // namespace
 
-void store_exclusion(NodeId node_id, const Report& report, bool is_ballot_confirmed,
+void store_exclusion(NodeId node_id, const Report& report, bool is_ballot_confirmed, bool is_known,
                      StateKeeper& keeper) {
   const BallotRecord& record = keeper.get_state().ballots[node_id];
   const Exclusion& exclusion = report.exclusion;
@@ -47,15 +30,16 @@ void store_exclusion(NodeId node_id, const Report& report, bool is_ballot_confir
   }
   // An inherited exclusion is proven only once both other replicas have started the new ballot.
   if (exclusion.is_active() && !(is_ballot_confirmed && report.status.is_serving)) return;
-  if (exclusion == record.exclusion && exclusion.is_active() == record.is_exclusion_unreverted) {
-    return;
-  }
-  if (record.exclusion.is_active() && exclusion.replica_index != record.exclusion.replica_index) {
+  const bool has_same_index = exclusion.replica_index == record.exclusion.replica_index;
+  const bool is_unreverted =
+      exclusion.is_active() && has_same_index && (is_known || record.is_exclusion_unreverted);
+  if (exclusion == record.exclusion && is_unreverted == record.is_exclusion_unreverted) return;
+  if (record.exclusion.is_active() && !has_same_index) {
     keeper.modify_state().failure_log.append_entry(make_inclusion_marker(node_id, exclusion));
   }
   BallotRecord& new_record = keeper.modify_state().ballots[node_id];
   new_record.exclusion = exclusion;
-  new_record.is_exclusion_unreverted = exclusion.is_active();
+  new_record.is_exclusion_unreverted = is_unreverted;
 }
 
 std::optional<NodeId> parse_inclusion_marker(const FailureEntry& entry) {
@@ -92,7 +76,6 @@ std::optional<size_t> find_excluded_index(NodeId node_id, const StateKeeper& kee
   const size_t index = record.exclusion.replica_index;
   const bool is_reliable = record.is_exclusion_unreverted ||
                            keeper.get_settings().managers_have_own_disks ||
-                           !shares_host_with_manager(state.membership, node_id, index) ||
                            !is_rule_enabled(SafetyRule::kIndependentManagers);
   return is_reliable ? std::optional(index) : std::nullopt;
 }

@@ -51,6 +51,8 @@ void ListConfirmation::record_answer(NodeId node_id, const std::string& replica_
                                      const ReplicaMembership& answer) {
   const Membership& membership = answer.membership;
   if (initial_membership_ || node_id >= membership.nodes.size()) return;
+  // A replica without a stored membership may belong to a planned node, which node 0 never is.
+  if (membership.version == 0 && node_id != 0) return;
   const std::vector<ReplicaConfig>& replicas = membership.nodes[node_id].replicas;
   const auto replica = std::ranges::find(replicas, replica_address, &ReplicaConfig::address);
   if (replica == replicas.end()) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "env/scheduler.h"
+#include "protocol/witness_link.h"
 
 namespace minitx {
 
@@ -25,6 +26,9 @@ struct ManagerOptions {
   Duration client_reconnect_timeout = 400ms;
   Duration client_reply_timeout = 500ms;
   Duration max_client_wait = 5s;
+  // The poll also waits this long and client_reconnect_timeout after the node's last replica has
+  // registered. A client notices a dead connection, or completes an attempt, within this time.
+  Duration witness_attempt_timeout = kMaxWitnessAttemptTime;
   // A restarted node waits for absent servers that may know that its disks are old. After this
   // time, which covers a restart of that server, its status asks for an operator.
   Duration absent_peer_timeout = 2s;

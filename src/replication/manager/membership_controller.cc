@@ -31,9 +31,12 @@ MembershipController::SyncQuorum MembershipController::get_sync_quorum(const Req
   if constexpr (std::is_same_v<Request, ReplaceReplica>) {
     const NodeSupervisor& supervisor = replicas_.get_supervisor(request.node_id);
     const std::optional<size_t> index = supervisor.find_replica(request.new_replica.address);
-    if (!index) return {request.node_id, request.node_id + 1};
+    // A node's only replica has approved its move with its directory.
+    if (!index || keeper_.get_state().membership.nodes[request.node_id].replicas.size() == 1) {
+      return {request.node_id, request.node_id + 1};
+    }
     return {request.node_id, request.node_id + 1,
-            get_replacement_quorum(supervisor.get_status().replicas, *index)};
+            get_replacement_quorum(supervisor.get_status().replicas, *index), index};
   } else if constexpr (std::is_same_v<Request, EnlargeNode>) {
     return {request.node_id, request.node_id + 1};
   } else {
@@ -69,7 +72,8 @@ Status MembershipController::check_quorum(const SyncQuorum& quorum, uint64_t min
   const std::vector<NodeConfig>& nodes = keeper_.get_state().membership.nodes;
   const size_t end_node_id = std::min<size_t>(quorum.end_node_id, nodes.size());
   for (NodeId node_id = quorum.first_node_id; node_id < end_node_id; ++node_id) {
-    const size_t count = replicas_.count_synced_replicas(node_id, min_version);
+    const size_t count =
+        replicas_.count_synced_replicas(node_id, min_version, quorum.skipped_index);
     const size_t required_count =
         quorum.required_count.value_or(get_majority_count(nodes[node_id].replicas.size()));
     if (count >= required_count) continue;
@@ -87,6 +91,17 @@ Status MembershipController::check_quorum(const SyncQuorum& quorum, uint64_t min
 // A replica may have another membership under an earlier version, but not under the latest.
 Status MembershipController::check_sync(const SyncQuorum& quorum) const {
   return check_quorum(quorum, keeper_.get_state().membership.version);
+}
+
+Status MembershipController::check_not_withdrawn(const ReplaceReplica& request) const {
+  const std::vector<ReplicaConfig>& replicas =
+      keeper_.get_state().membership.nodes[request.node_id].replicas;
+  if (std::ranges::count(replicas, request.new_replica.address, &ReplicaConfig::address) != 0)
+    return {};
+  return make_error(
+      StatusCode::kUnavailable,
+      "the replacement is withdrawn, because too few replicas have stored it: node_id={}",
+      request.node_id);
 }
 
 void MembershipController::store_membership(Membership membership) {
@@ -110,6 +125,11 @@ Status MembershipController::start_change(const Request& request, DoneCallback o
       });
       return {};
     }
+    if constexpr (std::is_same_v<Request, ReplaceReplica>) {
+      NodeSupervisor& supervisor = replicas_.get_supervisor(request.node_id);
+      supervisor.record_replacement(*supervisor.find_replica(request.old_address),
+                                    keeper_.get_state().membership);
+    }
     store_membership(std::move(membership));
   }
   keeper_.run_when_stored([this, request, on_done = std::move(on_done)]() mutable {
@@ -117,7 +137,10 @@ Status MembershipController::start_change(const Request& request, DoneCallback o
         keeper_.get_stored_state().membership.version;
     keeper_.run_when_stored([this, request, on_done = std::move(on_done)]() mutable {
       waiters_.push_back(
-          {get_sync_quorum(request), scheduler_.get_time() + kSyncTimeout, std::move(on_done)});
+          {get_sync_quorum(request), scheduler_.get_time() + kSyncTimeout,
+           [this, request, on_done = std::move(on_done)](const Status& status) mutable {
+             on_done(status.ok() ? check_not_withdrawn(request) : status);
+           }});
       finish_waiters();
     });
   });

@@ -36,6 +36,8 @@ class MembershipController {
     NodeId end_node_id = kMaxNodeCount;
     // Empty if a majority is required.
     std::optional<size_t> required_count;
+    // A new replica is no member of the configuration that approves it.
+    std::optional<size_t> skipped_index;
   };
   struct Waiter {
     SyncQuorum quorum;
@@ -52,6 +54,11 @@ class MembershipController {
   // Fails unless the connected replicas that have synced `min_version` form `quorum`.
   Status check_quorum(const SyncQuorum& quorum, uint64_t min_version) const;
   Status check_sync(const SyncQuorum& quorum) const;
+  template <typename Request>
+  Status check_not_withdrawn(const Request& /*request*/) const {
+    return {};
+  }
+  Status check_not_withdrawn(const ReplaceReplica& request) const;
   void store_membership(Membership membership);
   void finish_waiters();
 

@@ -9,9 +9,7 @@
 #include "control/quorum.h"
 #include "manager/diverged_logs.h"
 #include "manager/election.h"
-#include "manager/exclusion_rule.h"
 #include "protocol/backoff.h"
-#include "protocol/witness_link.h"
 
 namespace minitx {
 namespace {
@@ -51,6 +49,7 @@ NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Sc
       failback_policy_(options, scheduler, [this] { run_election_step(); }),
       election_timer_(scheduler),
       quorum_poll_timer_(scheduler) {
+  for (ReplicaView& replica : replicas_) replica.report_time = scheduler.get_time();
   witnesses.add_node(node_id, is_inherited);
   if (!is_inherited_) witnesses.confirm_state(node_id);
   detector.add_node(node_id);
@@ -86,8 +85,9 @@ std::optional<size_t> NodeSupervisor::find_replica(const std::string& address) c
   return std::nullopt;
 }
 
-void NodeSupervisor::attach_replica(size_t index, MessageChannel& channel) {
-  replicas_[index] = {&channel};
+void NodeSupervisor::attach_replica(size_t index, Generation generation, MessageChannel& channel) {
+  replicas_[index] = {
+      .channel = &channel, .generation = generation, .attach_round = host_.get_round()};
   last_attach_time_ = scheduler_.get_time();
   witnesses_.record_connection(node_id_, index);
   witnesses_.stop_polling(node_id_);
@@ -95,7 +95,7 @@ void NodeSupervisor::attach_replica(size_t index, MessageChannel& channel) {
 
 void NodeSupervisor::detach_replica(size_t index, bool is_member) {
   const bool may_reconnect = is_member && !replicas_[index].report.status.is_stopping;
-  replicas_[index] = {};
+  replicas_[index] = {.report_time = replicas_[index].report_time};
   if (may_reconnect) {
     replicas_[index].reconnect_deadline = scheduler_.get_time() + options_.reconnect_timeout;
   }
@@ -115,6 +115,7 @@ void NodeSupervisor::mark_unresponsive(size_t index) {
 
 void NodeSupervisor::handle_report(size_t index, const Report& report) {
   ReplicaView& replica = replicas_[index];
+  const bool is_first_report = replica.report.status.role == ReplicaRole::kDown;
   ReplicaStatus old_status = std::exchange(replica.report, report).status;
   // Only the answer to a Poll has statistics, and other reports may follow it before the poll ends.
   if (report.status.statistics.empty()) move_statistics(old_status, replica.report.status);
@@ -122,7 +123,11 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   replica.report_time = scheduler_.get_time();
   if (index == 0) failback_policy_.record_preferred_replica(report.status, get_stored_ballot());
   detect_lag(replica.report.status);
-  send_ballot(index);
+  if (is_first_report && report.awaits_confirmation) {
+    send_ballots();
+  } else {
+    send_ballot(index);
+  }
   record_lsns(index, old_status);
   if (report.status.ballot > get_issued_ballot()) {
     keeper_.modify_state().ballots[node_id_].ballot = std::min(report.status.ballot, kMaxBallot);
@@ -133,8 +138,17 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   if (ballot_confirmation_ == Confirmation::kMissing && has_election_quorum(evidence)) {
     confirm_ballot();
   }
+  has_had_voter_majority_ |= is_majority(
+      std::ranges::count_if(replicas_,
+                            [](const ReplicaView& view) { return is_voter(view.report.status); }),
+      replicas_.size());
+  if (is_first_report && report.awaits_confirmation && find_primary_index(evidence) &&
+      !has_election_quorum(evidence)) {
+    host_.announce_round();
+  }
   detect_reverted_memory(index);
-  store_exclusion(node_id_, report, ballot_confirmation_ != Confirmation::kMissing, keeper_);
+  record_exclusion();
+  update_confirmations();
   run_election_step();
 }
 
@@ -177,6 +191,10 @@ void NodeSupervisor::confirm_ballot() {
 void NodeSupervisor::announce_ballot() {
   announced_ballot_ = get_stored_ballot();
   announced_exclusion_ = get_stored_exclusion();
+  send_ballots();
+}
+
+void NodeSupervisor::send_ballots() {
   for (size_t index = 0; index < replicas_.size(); ++index) {
     if (replicas_[index].channel != nullptr) send_ballot(index);
   }
@@ -186,10 +204,12 @@ void NodeSupervisor::send_ballot(size_t index) {
   std::vector<const Report*> reports;
   reports.reserve(replicas_.size());
   for (const ReplicaView& replica : replicas_) reports.push_back(&replica.report);
-  replicas_[index].channel->send(
-      CurrentBallot{announced_ballot_, ballot_confirmation_ == Confirmation::kStored,
-                    diverges_from_majority(*reports[index], reports),
-                    detector_.get_persisted_positions(node_id_), get_stored_exclusion()});
+  replicas_[index].channel->send(CurrentBallot{
+      announced_ballot_,
+      ballot_confirmation_ == Confirmation::kStored && !replicas_[index].awaits_confirmation(),
+      diverges_from_majority(*reports[index], reports), detector_.get_persisted_positions(node_id_),
+      get_stored_exclusion(), host_.get_round(), replicas_[index].generation,
+      keeper_.get_stored_state().ballots[node_id_].generations});
 }
 
 void NodeSupervisor::handle_stored_ballot() {
@@ -241,14 +261,8 @@ void NodeSupervisor::run_election_step() {
     case RecoveryStep::kPollWitnesses:
       return poll_witnesses(evidence.entry_ballot);
     case RecoveryStep::kPollClients:
-      // This leader may have a reverted exclusion, and a witness may reach only the last replica.
-      if (const TimePoint time =
-              last_attach_time_ + kMaxWitnessAttemptTime + options_.client_reconnect_timeout;
-          !evidence.is_ballot_confirmed && evidence.excluded_index &&
-          !has_election_quorum(evidence) && scheduler_.get_time() < time) {
-        return election_timer_.start_at(time, [this] { run_election_step(); });
-      }
-      return witnesses_.get_client_poller().poll_node(node_id_, [this] { run_election_step(); });
+      return witnesses_.get_client_poller().poll_node(node_id_, last_attach_time_,
+                                                      [this] { run_election_step(); });
     case RecoveryStep::kAwaitGracePeriod:
       return await_grace_period();
     case RecoveryStep::kAppendFailureEntry:
@@ -302,8 +316,18 @@ void NodeSupervisor::await_grace_period() {
 
 void NodeSupervisor::promote_replica(size_t index) {
   const auto open = std::get<OpenBallot>(std::exchange(election_, Promotion{index}));
-  replicas_[index].channel->send(Promote{open.ballot, replicas_[index].report.status.last_lsn,
-                                         list_required_positions(), get_stored_exclusion()});
+  Promote promotion{open.ballot, replicas_[index].report.status.last_lsn, list_required_positions(),
+                    get_stored_exclusion()};
+  for (const ReplicaView& replica : replicas_) {
+    promotion.report_ages.push_back(scheduler_.get_time() - replica.report_time);
+  }
+  replicas_[index].channel->send(promotion);
+  const CopyStates copies = classify_copies(collect_evidence());
+  for (size_t other = 0; other < replicas_.size(); ++other) {
+    replicas_[other].has_voted |= is_fenced_for(replicas_[other].report.status, open.ballot);
+    destroyed_indexes_[other] = copies[other] == CopyState::kDestroyed;
+  }
+  update_confirmations();
   if (ballot_confirmation_ == Confirmation::kMissing) confirm_ballot();
   witnesses_.stop_polling(node_id_);
   ++failure_counts_[index];
@@ -329,6 +353,7 @@ void NodeSupervisor::append_failure_entry(size_t primary_index) {
     state.ballots[node_id_].own_ballot = get_stored_ballot();
   }
   witnesses_.end_waiver(node_id_);
+  destroyed_indexes_.reset();
   attempt_count_ = 0;
   std::ranges::fill(failure_counts_, 0);
   // A follower does not report by itself that it has the new primary's log.
@@ -337,11 +362,13 @@ void NodeSupervisor::append_failure_entry(size_t primary_index) {
 
 void NodeSupervisor::consider_hand_over(std::optional<size_t> primary_index) {
   if (host_.is_stopping()) return failback_policy_.cancel_delay();
+  const bool is_allowed =
+      primary_index && allows_optional_hand_over(replicas_[*primary_index].report);
   if (is_hand_over_requested(primary_index)) {
     request_hand_over();
-  } else if (primary_index && has_successor_in_memory(replicas_[*primary_index].report)) {
+  } else if (is_allowed && has_successor_in_memory(replicas_[*primary_index].report)) {
     if (request_hand_over()) image_hand_over_ballot_ = get_issued_ballot();
-  } else if (!primary_index || !can_fail_back(replicas_[*primary_index].report)) {
+  } else if (!is_allowed || !can_fail_back(replicas_[*primary_index].report)) {
     failback_policy_.cancel_delay();
   } else if (failback_policy_.continue_delay() && request_hand_over()) {
     failback_policy_.record_failback(get_issued_ballot());
@@ -383,20 +410,22 @@ bool NodeSupervisor::has_successor_in_memory(const Report& primary) const {
     return is_following(status) && get_lsn_ballot(status.last_lsn) == ballot &&
            !status.declines_promotion && !view.report.lacks_image;
   };
-  return primary.status.is_serving && primary.lacks_image && ballot != image_hand_over_ballot_ &&
+  return primary.lacks_image && ballot != image_hand_over_ballot_ &&
          std::ranges::any_of(replicas_, is_successor);
 }
 
 // From the resignation until the failure entry, the node serves only if the managers keep a leader.
+bool NodeSupervisor::allows_optional_hand_over(const Report& primary) const {
+  return primary.status.is_serving && witnesses_.can_lose_manager(primary.answering_manager_count);
+}
+
 bool NodeSupervisor::can_fail_back(const Report& primary) const {
   // A new primary would start each catch-up again.
   const bool is_any_unready = std::ranges::any_of(replicas_, [](const ReplicaView& view) {
     return view.report.status.declines_promotion &&
            view.report.status.role != ReplicaRole::kPrimary;
   });
-  return primary.status.is_serving && !primary.requests_hand_over &&
-         is_following(replicas_[0].report.status) && !is_any_unready &&
-         witnesses_.can_lose_manager(primary.answering_manager_count);
+  return !primary.requests_hand_over && is_following(replicas_[0].report.status) && !is_any_unready;
 }
 
 bool NodeSupervisor::request_hand_over() {

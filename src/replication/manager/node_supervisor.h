@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <bitset>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -28,6 +29,12 @@ class NodeSupervisor {
     virtual bool is_adopting_state() const = 0;
     virtual bool is_stopping() const = 0;
     virtual void handle_node_confirmation() = 0;
+    // Returns CurrentBallot::round.
+    virtual uint64_t get_round() const = 0;
+    // Returns whether has_voters_since holds for any node.
+    virtual bool has_node_with_voters_since(uint64_t round) const = 0;
+    // Sends the round to the replicas of all nodes, which return it.
+    virtual void announce_round() = 0;
   };
 
   // The node must be in the keeper's stored membership. The references must outlive the supervisor.
@@ -39,10 +46,29 @@ class NodeSupervisor {
   // Returns the index of the replica at `address` in the stored membership.
   std::optional<size_t> find_replica(const std::string& address) const;
   // `channel` must stay valid until detach_replica.
-  void attach_replica(size_t index, MessageChannel& channel);
+  void attach_replica(size_t index, Generation generation, MessageChannel& channel);
   // `is_member` is false if the replica has been replaced.
   void detach_replica(size_t index, bool is_member);
   void handle_report(size_t index, const Report& report);
+  // The attached replica has synced `version` of the membership.
+  void handle_membership_sync(size_t index, uint64_t version);
+  // Sends a CurrentBallot to every attached replica.
+  void send_ballots();
+  // Confirms the ballot to each restarted replica for which the evidence now suffices.
+  void update_confirmations();
+  // Returns whether voters that intersect every majority have returned `round` or a later one.
+  // Every move of a manager before that round is then known to this manager.
+  bool has_voters_since(uint64_t round) const;
+  // Returns whether a majority of voters has reported to this leader. No replacement that the
+  // leader lacked at that time, and has not made itself, can have been decided.
+  bool has_had_voter_majority() const { return has_had_voter_majority_; }
+  // Returns whether the old configuration is known to have synced the address of the replica.
+  bool is_replacement_decided(size_t index) const;
+  // This leader is storing a replacement of the replica, which has `old_membership` before it.
+  void record_replacement(size_t index, Membership old_membership);
+  // Restores the replaced replica if this leader's replacement has been undecided for
+  // replica_timeout. Call it when that replica tries to register.
+  void withdraw_expired_replacement(size_t index);
   // The replica counts as down in get_status until its next report.
   void mark_unresponsive(size_t index);
   // Asks every attached replica that is not stopping for a Report.
@@ -73,6 +99,20 @@ class NodeSupervisor {
     bool is_unresponsive = false;
     TimePoint report_time;
     TimePoint reconnect_deadline = TimePoint::min();
+    Generation generation = 0;
+    uint64_t attach_round = 0;
+    uint64_t synced_membership_version = 0;
+    // It was fenced for an election that has promoted a replica.
+    bool has_voted = false;
+    bool is_confirmed = false;
+
+    bool awaits_confirmation() const { return report.awaits_confirmation && !is_confirmed; }
+  };
+
+  struct UndecidedReplacement {
+    size_t index = 0;
+    Membership old_membership;
+    TimePoint deadline;
   };
 
   // This manager has issued `ballot`, and has given it to no replica yet.
@@ -102,15 +142,23 @@ class NodeSupervisor {
 
   // The evidence and the status, in node_supervisor_evidence.cc.
   RecoveryEvidence collect_evidence() const;
-  // A replica that fails `is_present` counts as absent.
+  // A replica that fails `is_present` counts as absent. Sets no ReplicaEvidence::is_unconfirmable.
   RecoveryEvidence collect_evidence(absl::FunctionRef<bool(const ReplicaView&)> is_present) const;
   RecoveryEvidence collect_responsive_evidence() const;
+  RecoveryEvidence mark_unconfirmable_replicas(RecoveryEvidence evidence) const;
   void record_lsns(size_t index, const ReplicaStatus& old_status);
   void detect_reverted_memory(size_t index);
   // Returns Promote::positions.
   std::vector<LogPosition> list_required_positions() const;
   void detect_lag(ReplicaStatus& status);
   void record_testimony(size_t index, const RecoveryEvidence& evidence);
+
+  // The confirmation of restarted and new replicas, in node_supervisor_confirmation.cc. These count
+  // only the replicas that have returned `round`.
+  bool may_confirm_replica(size_t index, uint64_t round) const;
+  bool are_managers_current(size_t index, uint64_t round) const;
+  bool is_predecessor_fenced(size_t index, uint64_t round, uint64_t membership_version) const;
+  void record_exclusion();
 
   // Elections and hand-overs, in node_supervisor.cc.
   void confirm_state();
@@ -126,6 +174,7 @@ class NodeSupervisor {
   // Starts the hand-over that the primary's disk, its image or the failback policy asks for.
   void consider_hand_over(std::optional<size_t> primary_index);
   bool is_hand_over_requested(std::optional<size_t> primary_index) const;
+  bool allows_optional_hand_over(const Report& primary) const;
   bool has_successor_in_memory(const Report& primary) const;
   bool can_fail_back(const Report& primary) const;
 
@@ -146,6 +195,10 @@ class NodeSupervisor {
   bool is_confirming_state_ = false;
   // Whether no primary has had a higher ballot than the stored one.
   Confirmation ballot_confirmation_;
+  bool has_had_voter_majority_ = false;
+  // By replica index: the last election has counted it as destroyed, and its winner has not served.
+  std::bitset<kMaxReplicaCount> destroyed_indexes_;
+  std::vector<UndecidedReplacement> undecided_replacements_;
   // The node's persisted LSN at lag_sample_time_, and at the sample before that.
   Lsn lag_sample_lsn_ = 0;
   Lsn previous_lag_sample_lsn_ = 0;

@@ -9,8 +9,9 @@
 namespace minitx {
 namespace {
 
-// A follower that has not synced a record this long after a majority is not current.
-constexpr Duration kMaxFollowerLag = 1s;
+// A follower that has not synced a record this long after a majority is not current. It is below
+// the interval of the primary's reports, so that each of them gives a sample.
+constexpr Duration kMaxFollowerLag = 950ms;
 
 const Report kAbsentReport;
 
@@ -100,16 +101,27 @@ void NodeSupervisor::record_testimony(size_t index, const RecoveryEvidence& evid
 }
 
 RecoveryEvidence NodeSupervisor::collect_evidence() const {
-  return collect_evidence([](const ReplicaView&) { return true; });
+  return mark_unconfirmable_replicas(collect_evidence([](const ReplicaView&) { return true; }));
 }
 
 RecoveryEvidence NodeSupervisor::collect_responsive_evidence() const {
-  return collect_evidence([](const ReplicaView& replica) { return !replica.is_unresponsive; });
+  return mark_unconfirmable_replicas(
+      collect_evidence([](const ReplicaView& replica) { return !replica.is_unresponsive; }));
+}
+
+RecoveryEvidence NodeSupervisor::mark_unconfirmable_replicas(RecoveryEvidence evidence) const {
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    evidence.replicas[index].is_unconfirmable = evidence.is_ballot_confirmed &&
+                                                replicas_[index].awaits_confirmation() &&
+                                                !may_confirm_replica(index, /*round=*/0);
+  }
+  return evidence;
 }
 
 RecoveryEvidence NodeSupervisor::collect_evidence(
     absl::FunctionRef<bool(const ReplicaView&)> is_present) const {
   RecoveryEvidence evidence{.node_id = node_id_,
+                            .unknown_address = witnesses_.find_unknown_address(node_id_),
                             .ballot = get_stored_ballot(),
                             .is_ballot_confirmed = ballot_confirmation_ != Confirmation::kMissing,
                             .persisted_lsn = detector_.get_persisted_lsn(node_id_),

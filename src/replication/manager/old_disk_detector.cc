@@ -10,10 +10,26 @@
 #include "manager/persisted_positions.h"
 
 namespace minitx {
+namespace {
+
+// Bounds the work for an invalid proof.
+constexpr size_t kMaxProofKeyCount = 8;
+
+}  // namespace
 
 OldDiskDetector::OldDiskDetector(const ManagerOptions& options, Scheduler& scheduler,
                                  StateKeeper& keeper, WitnessRegistry& witnesses)
     : options_(options), keeper_(keeper), witnesses_(witnesses), store_timer_(scheduler) {}
+
+void OldDiskDetector::enable_proofs(const ClusterConfig& config) {
+  if (Bytes key = PersistenceProver::derive_key(config);
+      std::ranges::count(keeper_.get_state().proof_keys, key) == 0) {
+    std::vector<Bytes>& keys = keeper_.modify_state().proof_keys;
+    if (keys.size() >= kMaxProofKeyCount) keys.erase(keys.begin());
+    keys.push_back(std::move(key));
+  }
+  for (const Bytes& key : keeper_.get_state().proof_keys) provers_.emplace_back(key);
+}
 
 void OldDiskDetector::add_node(NodeId node_id) {
   NodeEvidence& node = nodes_.emplace_back();
@@ -183,8 +199,10 @@ bool OldDiskDetector::has_unknown_term(const DataLossClaim& claim) const {
 }
 
 bool OldDiskDetector::has_valid_proof(const DataLossClaim& claim) {
-  return prover_ && claim.persistence_proof ==
-                        prover_->compute_proof(claim.node_id, claim.persisted_lsn, claim.term_id);
+  return std::ranges::any_of(provers_, [&](PersistenceProver& prover) {
+    return claim.persistence_proof ==
+           prover.compute_proof(claim.node_id, claim.persisted_lsn, claim.term_id);
+  });
 }
 
 void OldDiskDetector::record_proof_reply(const ProofReply& reply) {

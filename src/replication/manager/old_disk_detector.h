@@ -25,7 +25,8 @@ class OldDiskDetector {
   OldDiskDetector(const ManagerOptions& options, Scheduler& scheduler, StateKeeper& keeper,
                   WitnessRegistry& witnesses);
 
-  void enable_proofs(const ClusterConfig& config) { prover_.emplace(config); }
+  // Stores the key of `config`. The proofs under the earlier stored keys stay valid.
+  void enable_proofs(const ClusterConfig& config);
   // Precondition: `node_id` is the number of earlier calls, and is in the stored membership.
   void add_node(NodeId node_id);
 
@@ -102,7 +103,7 @@ class OldDiskDetector {
   StateKeeper& keeper_;
   WitnessRegistry& witnesses_;
   std::vector<NodeEvidence> nodes_;
-  std::optional<PersistenceProver> prover_;
+  std::vector<PersistenceProver> provers_;
   // A lower bound of the number of nodes, from the clients' proofs.
   size_t proven_node_count_ = 0;
   // Pending while some evidence is not stored.

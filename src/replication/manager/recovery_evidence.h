@@ -21,6 +21,8 @@ struct ReplicaEvidence {
   Lsn watermark_lsn = 0;
   // How often the elections since the last failure entry have promoted or suspected the replica.
   uint32_t failure_count = 0;
+  // The replica has restarted, and the connected replicas do not suffice to confirm its ballot.
+  bool is_unconfirmable = false;
 };
 
 // What a replica of another node can testify.
@@ -59,6 +61,10 @@ struct ElectionEvidence {
 struct RecoveryEvidence {
   NodeId node_id = 0;
   std::vector<ReplicaEvidence> replicas;
+
+  // An address of the node in the manager's cluster.toml that the membership has never had. It may
+  // have replaced a replica, so only a majority of voters is a quorum without it.
+  std::string_view unknown_address;
 
   // The highest stored ballot.
   Ballot ballot = 0;

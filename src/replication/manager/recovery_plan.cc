@@ -30,6 +30,9 @@ std::string describe_condition(const ReplicaEvidence& replica, CopyState copy) {
                        status.last_lsn, replica.watermark_lsn);
   }
   if (status.is_disk_full) return "has a full disk";
+  if (replica.is_unconfirmable && copy == CopyState::kIntact) {
+    return "has restarted, and follows no primary until a quorum confirms its ballot";
+  }
   return copy == CopyState::kIntact ? "has not caught up" : "has no intact copy";
 }
 
@@ -48,6 +51,12 @@ Wait explain_missing_quorum(const RecoveryEvidence& evidence, const CopyStates& 
   const auto count_copies = [&](CopyState copy) -> size_t {
     return std::ranges::count(copies, copy);
   };
+  if (awaits_unknown_replica(evidence)) {
+    return {WaitKind::kAbsentReplica,
+            fmt::format("no quorum: replica {} is down; only the manager's cluster.toml lists it, "
+                        "so it may have replaced another",
+                        evidence.unknown_address)};
+  }
   const std::string details = describe_missing_replicas(evidence, copies);
   const size_t absent_count = count_copies(CopyState::kAbsent);
   if (absent_count > 0 &&
@@ -88,7 +97,7 @@ std::optional<Wait> check_witnesses(const RecoveryEvidence& evidence, const Copy
   const std::string& name = witnesses.front().name;
   return Wait{
       WaitKind::kAbsentWitness,
-      is_first_start(evidence)
+      evidence.entry_ballot == 0
           ? fmt::format(
                 "the first start waits for {}, which may know that this node has served before",
                 name)
@@ -130,7 +139,7 @@ bool can_gain_majority(const RecoveryEvidence& evidence, const Report& primary) 
   const size_t replica_count = evidence.replicas.size();
   const size_t running_count =
       std::ranges::count_if(evidence.replicas, [](const ReplicaEvidence& replica) {
-        return replica.report->status.role != ReplicaRole::kDown;
+        return replica.report->status.role != ReplicaRole::kDown && !replica.is_unconfirmable;
       });
   return has_primary_with_majority(evidence) ||
          is_majority(primary.status.connected_follower_count + 1, replica_count) ||
@@ -250,7 +259,7 @@ RecoveryPlan plan_recovery(const RecoveryEvidence& evidence) {
   }
   if (evidence.is_forecast) return forecast_election(evidence, copies, quorum);
   std::optional<Wait> wait = check_adoption(evidence, quorum);
-  if (!wait && is_first_start(evidence)) wait = check_witnesses(evidence, copies, quorum);
+  if (!wait && evidence.entry_ballot == 0) wait = check_witnesses(evidence, copies, quorum);
   if (wait) return *std::move(wait);
   if (evidence.election) return continue_election(evidence, *evidence.election, copies);
   return await_election(is_primary_lost ? RecoveryStep::kStartElection : RecoveryStep::kNone);
@@ -268,6 +277,7 @@ AddressSet find_resume_addresses(RecoveryEvidence evidence, const AddressSet* de
   };
   evidence.is_forecast = true;
   evidence.destroyed_addresses.clear();
+  if (awaits_unknown_replica(evidence)) declare_destroyed(evidence.unknown_address);
   CopyStates copies = classify_copies(evidence);
   // The running replicas without a copy matter only to a sole survivor.
   for (const bool is_absent : {true, false}) {

@@ -7,6 +7,10 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/safety_rules.h"
+#include "control/former_addresses.h"
+#include "control/manager_list.h"
+#include "manager/generation_rule.h"
 #include "manager/graceful_stop.h"
 #include "manager/membership_changes.h"
 #include "manager/restored_backup.h"
@@ -92,15 +96,29 @@ Status ReplicaDirectory::check_confirmation() const {
                     *node_id);
 }
 
-size_t ReplicaDirectory::count_synced_replicas(NodeId node_id, uint64_t min_version) const {
+size_t ReplicaDirectory::count_synced_replicas(NodeId node_id, uint64_t min_version,
+                                               std::optional<size_t> skipped_index) const {
   return std::count_if(attached_sessions_.lower_bound({node_id, 0}),
                        attached_sessions_.lower_bound({node_id + 1, 0}), [&](const auto& entry) {
-                         return sessions_.at(entry.second).synced_membership_version >= min_version;
+                         return entry.first.second != skipped_index &&
+                                sessions_.at(entry.second).synced_membership_version >= min_version;
                        });
 }
 
 void ReplicaDirectory::handle_node_confirmation() {
   if (!find_unconfirmed_node()) run_election_steps();
+}
+
+bool ReplicaDirectory::has_node_with_voters_since(uint64_t round) const {
+  return std::ranges::any_of(supervisors_, [round](const NodeSupervisor& supervisor) {
+    return supervisor.has_voters_since(round);
+  });
+}
+
+void ReplicaDirectory::announce_round() {
+  round_timer_.defer([this] {
+    for (NodeSupervisor& supervisor : supervisors_) supervisor.send_ballots();
+  });
 }
 
 bool ReplicaDirectory::has_enough_reports() const {
@@ -175,7 +193,14 @@ bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
   Session& session = sessions_.at(id);
   if (!session.registration) return false;
   if (session.replica_index) {
+    close_superseded_sessions(id, report);
+    if (is_superseded(session, *session.replica_index)) return false;
     supervisors_[session.hello.node_id].handle_report(*session.replica_index, report);
+    if (std::exchange(session.returned_round, report.round) != report.round) {
+      confirmation_timer_.defer([this] {
+        for (NodeSupervisor& supervisor : supervisors_) supervisor.update_confirmations();
+      });
+    }
     if (report.status.is_stopping && !is_adopting_state()) answer_stopping_replica(session);
     return true;
   }
@@ -184,7 +209,12 @@ bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
 }
 
 bool ReplicaDirectory::handle_message(SessionId id, const MembershipSynced& synced) {
-  sessions_.at(id).synced_membership_version = synced.version;
+  Session& session = sessions_.at(id);
+  session.synced_membership_version = synced.version;
+  if (session.replica_index) {
+    supervisors_[session.hello.node_id].handle_membership_sync(*session.replica_index,
+                                                               synced.version);
+  }
   observer_.handle_membership_sync();
   return true;
 }
@@ -217,7 +247,7 @@ bool ReplicaDirectory::handle_message(SessionId id, const ReplicaState& replica_
   Status status = check_restored_backup(session.hello.cluster_id, backup_id, keeper_);
   if (status.ok()) status = adopt_entries(replica_state.failure_entries);
   if (status.ok()) record_restored_backup(session.hello.cluster_id, backup_id, keeper_, scheduler_);
-  if (status.ok()) status = adopt_membership(replica_state.membership, keeper_);
+  if (status.ok()) status = adopt_decided_membership(replica_state.membership);
   if (status.ok()) {
     status = adopt_image_size(session.hello.node_id, session.registration->image_bytes, keeper_);
   }
@@ -226,6 +256,41 @@ bool ReplicaDirectory::handle_message(SessionId id, const ReplicaState& replica_
   if (!check_adoption(id, status)) return false;
   schedule_admission(id);
   return true;
+}
+
+// Drops the replacements that cannot have been decided, because the replica that they replace may
+// have the only current copy by now. Later managers may have decided one without this leader.
+Status ReplicaDirectory::adopt_decided_membership(Membership membership) {
+  const Membership& own = keeper_.get_state().membership;
+  const ManagerList own_list = get_manager_list(own);
+  const bool may_drop =
+      membership.version != 0 && is_rule_enabled(SafetyRule::kDroppedReplacement) &&
+      merge_manager_lists(own_list, get_manager_list(membership)).addresses == own_list.addresses;
+  bool has_dropped = false;
+  for (NodeId node_id = 0;
+       may_drop && node_id < std::min(supervisors_.size(), membership.nodes.size()); ++node_id) {
+    const std::vector<ReplicaConfig>& replicas = membership.nodes[node_id].replicas;
+    // A node's only replica decides its move alone.
+    if (replicas.size() == 1 || replicas.size() != own.nodes[node_id].replicas.size() ||
+        !supervisors_[node_id].has_had_voter_majority()) {
+      continue;
+    }
+    for (uint32_t index = 0; index < replicas.size(); ++index) {
+      const std::string& address = replicas[index].address;
+      if (address == own.nodes[node_id].replicas[index].address ||
+          find_former_replica(own, node_id, address)) {
+        continue;
+      }
+      spdlog::warn(
+          "a replacement that too few replicas have synced is dropped: node_id={} address={}",
+          node_id, address);
+      restore_replica(node_id, index, own, membership);
+      has_dropped = true;
+    }
+  }
+  // The sender accepts only a higher version than its own.
+  membership.version += has_dropped;
+  return adopt_membership(membership, keeper_);
 }
 
 // Entries that contradict each other prove that a node has served from an old disk.
@@ -244,7 +309,7 @@ Status ReplicaDirectory::adopt_entries(const FailureEntries& message) {
 Status ReplicaDirectory::merge_evidence(const StoreEvidence& evidence) {
   MINITX_RETURN_IF_ERROR(adopt_entries(evidence.failure_entries));
   for (const Membership& membership : evidence.memberships) {
-    if (const Status status = adopt_membership(membership, keeper_); !status.ok()) {
+    if (const Status status = adopt_decided_membership(membership); !status.ok()) {
       spdlog::error("the membership of another manager cannot be merged: {}", status.message());
     }
   }
@@ -270,10 +335,40 @@ bool ReplicaDirectory::check_adoption(SessionId id, const Status& status) {
 }
 
 void ReplicaDirectory::schedule_admission(SessionId id) {
-  const Session& session = sessions_.at(id);
+  Session& session = sessions_.at(id);
   if (session.awaits_replica_state || !session.report) return;
+  const NodeId node_id = session.hello.node_id;
+  if (const std::vector<NodeConfig>& nodes = keeper_.get_state().membership.nodes;
+      node_id < nodes.size()) {
+    const std::vector<ReplicaConfig>& replicas = nodes[node_id].replicas;
+    const size_t index =
+        std::ranges::find(replicas, session.registration->address, &ReplicaConfig::address) -
+        replicas.begin();
+    if (index < replicas.size()) {
+      close_superseded_sessions(id, *session.report);
+      session.generation = assign_generation(node_id, index, *session.report,
+                                             is_attached(node_id, index), scheduler_, keeper_);
+    }
+  }
   // A deposed leader must not give a restarted replica an old ballot (S14).
   keeper_.run_when_stored([this, id] { admit_session(id); });
+}
+
+bool ReplicaDirectory::is_superseded(const Session& session, size_t replica_index) const {
+  return session.generation != get_generation(session.hello.node_id, replica_index, keeper_) ||
+         session.generation == 0;
+}
+
+void ReplicaDirectory::close_superseded_sessions(SessionId id, const Report& report) {
+  const NodeId node_id = sessions_.at(id).hello.node_id;
+  if (!adopt_generations(node_id, report, keeper_)) return;
+  for (size_t index = 0; index < kMaxReplicaCount; ++index) {
+    const auto found = attached_sessions_.find({node_id, index});
+    if (found != attached_sessions_.end() && found->second != id &&
+        is_superseded(sessions_.at(found->second), index)) {
+      close_session(found->second);
+    }
+  }
 }
 
 void ReplicaDirectory::admit_session(SessionId id) {
@@ -302,9 +397,18 @@ void ReplicaDirectory::admit_session(SessionId id) {
 void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
   Session& session = sessions_.at(id);
   const std::pair key(session.hello.node_id, replica_index);
+  if (is_superseded(session, replica_index)) {
+    if (session.report->generation != 0 &&
+        session.report->generation < get_generation(key.first, replica_index, keeper_)) {
+      session.channel.send(Superseded{});
+    }
+    return close_session(id);
+  }
   if (const auto found = attached_sessions_.find(key); found != attached_sessions_.end()) {
-    // The newer connection belongs to the newer process.
-    if (found->second > id) return close_session(id);
+    // A process has abandoned its older connection.
+    if (found->second > id && !is_superseded(sessions_.at(found->second), replica_index)) {
+      return close_session(id);
+    }
     close_session(found->second);
   }
   attached_sessions_[key] = id;
@@ -317,7 +421,9 @@ void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
     session.channel.send(state.membership);
   }
   NodeSupervisor& supervisor = supervisors_[session.hello.node_id];
-  supervisor.attach_replica(replica_index, session.channel);
+  round_ += session.report->awaits_confirmation;
+  supervisor.attach_replica(replica_index, session.generation, session.channel);
+  supervisor.handle_membership_sync(replica_index, session.synced_membership_version);
   supervisor.handle_report(replica_index, *std::exchange(session.report, std::nullopt));
   session.poll_peer_id = get_client_poller().add_peer(session.channel);
   if (attached_sessions_.size() == 1) get_client_poller().start_reconnection_period();
@@ -332,9 +438,19 @@ bool ReplicaDirectory::is_planned(const Session& session) const {
 
 void ReplicaDirectory::refuse_session(SessionId id) {
   Session& session = sessions_.at(id);
+  const NodeId node_id = session.hello.node_id;
+  const Membership& membership = keeper_.get_stored_state().membership;
+  const std::optional<uint32_t> former_index =
+      find_former_replica(membership, node_id, session.registration->address);
+  const bool is_undecided =
+      former_index && !supervisors_[node_id].is_replacement_decided(*former_index);
+  if (is_undecided) supervisors_[node_id].withdraw_expired_replacement(*former_index);
   // The replica may belong to a membership that this manager is yet to adopt.
-  const StatusCode code = find_unconfirmed_node() || is_planned(session) ? StatusCode::kUnavailable
-                                                                         : StatusCode::kNotFound;
+  const StatusCode code = find_unconfirmed_node() || is_planned(session) || is_undecided
+                              ? StatusCode::kUnavailable
+                              : StatusCode::kNotFound;
+  // The replica stores its removal, which managers that lose their state then learn from it.
+  if (former_index && !is_undecided) session.channel.send(membership);
   send_refusal(session.channel.get_connection(),
                make_error(code, "the replica is not a member of the cluster: node_id={} address={}",
                           session.hello.node_id, session.registration->address));
@@ -378,7 +494,8 @@ void ReplicaDirectory::handle_stored_change(const StateChange& change,
       replaced_ids.push_back(id);
     }
   }
-  for (const SessionId id : replaced_ids) refuse_session(id);
+  // The refusal follows at the next registration, once the replacement is decided.
+  for (const SessionId id : replaced_ids) close_session(id);
   add_supervisors();
   if (change.membership || !change.failure_entries.entries.empty()) witnesses_.update_nodes();
   if (!change.ballots) return;

@@ -54,8 +54,9 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
     return attached_sessions_.contains({node_id, replica_index});
   }
   // Counts the node's attached replicas whose disks have `min_version` of the membership or a later
-  // one.
-  size_t count_synced_replicas(NodeId node_id, uint64_t min_version) const;
+  // one, except that at `skipped_index`.
+  size_t count_synced_replicas(NodeId node_id, uint64_t min_version,
+                               std::optional<size_t> skipped_index) const;
   bool has_attached_majority() const { return 2 * attached_sessions_.size() > replica_count_; }
   // Fails with kUnavailable, after merging the rest, if a node is not in the stored membership.
   Status merge_evidence(const StoreEvidence& evidence);
@@ -72,8 +73,11 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
     std::optional<Registration> registration;
     bool awaits_replica_state = false;
     uint64_t synced_membership_version = 0;
+    // 0 if the replica is no member, or is superseded.
+    Generation generation = 0;
     // The latest report, while the session is not attached.
     std::optional<Report> report;
+    uint64_t returned_round = 0;
     // Set once the session is attached to its node's supervisor.
     std::optional<size_t> replica_index;
     ClientPoller::PeerId poll_peer_id = 0;
@@ -83,6 +87,9 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   };
 
   void handle_node_confirmation() override;
+  uint64_t get_round() const override { return round_; }
+  bool has_node_with_voters_since(uint64_t round) const override;
+  void announce_round() override;
 
   bool handle_message(SessionId id, const Registration& registration);
   bool handle_message(SessionId id, const Report& report);
@@ -97,6 +104,10 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool handle_message(SessionId id, const FailureEntries& entries);
   bool handle_message(SessionId id, const ReplicaState& replica_state);
   Status adopt_entries(const FailureEntries& message);
+  Status adopt_decided_membership(Membership membership);
+  // Adopts the generations of `report`, and closes the sessions that they supersede, except `id`.
+  void close_superseded_sessions(SessionId id, const Report& report);
+  bool is_superseded(const Session& session, size_t replica_index) const;
   void answer_stopping_replica(Session& session);
   // Refuses the replica, and returns false, unless `status` is ok.
   bool check_adoption(SessionId id, const Status& status);
@@ -140,6 +151,9 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   Timer adoption_timer_;
   Timer min_adoption_timer_;
   Timer sweep_timer_;
+  uint64_t round_ = 0;
+  Timer round_timer_{scheduler_};
+  Timer confirmation_timer_{scheduler_};
 
   // The next poll, which starts when the current one ends.
   Poll next_poll_;

@@ -131,6 +131,10 @@ void StateKeeper::handle_loaded_state(const StoredState& stored) {
   version_ = stored.version;
   stored_state_ = *state;
   state_ = *std::move(state);
+  // etcd may have been restored from a snapshot, and no manager has had its state in memory.
+  if (!config_.etcd_endpoints.empty()) {
+    for (BallotRecord& record : state_.ballots) record.is_exclusion_unreverted = false;
+  }
   if (state_.membership.version == 0) {
     state_.membership = observer_.get_initial_membership().value_or(Membership{});
     state_.ballots.resize(state_.membership.nodes.size());

@@ -21,7 +21,7 @@ inline constexpr size_t kMaxStateChangeBytes = size_t{1} << 20;
 
 // A store removes the value of this key whenever it may have lost a stored change.
 inline constexpr char kContinuityKey[] = "continuity";
-// A store on the managers' disks removes this one whenever one reverted disk could hide a change.
+// A store on the managers' disks removes this one unless a majority has kept the state in memory.
 inline constexpr char kUnrevertedKey[] = "unreverted";
 
 struct StoredState {

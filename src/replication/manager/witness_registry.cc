@@ -23,10 +23,7 @@ WitnessRegistry::WitnessRegistry(const ManagerOptions& options, Scheduler& sched
 
 void WitnessRegistry::set_managers(Consensus* consensus, const ClusterConfig& config) {
   consensus_ = consensus;
-  update_nodes();
-  // cluster.toml also lists the planned nodes, which have not served.
-  const Membership& membership = keeper_.get_stored_state().membership;
-  if (config.nodes.size() <= membership.nodes.size() + membership.planned_nodes.size()) return;
+  file_nodes_ = config.nodes;
   for (NodeId node_id = nodes_.size(); node_id < config.nodes.size(); ++node_id) {
     nodes_.emplace_back();
     update_node(node_id, config.nodes[node_id]);
@@ -43,6 +40,10 @@ void WitnessRegistry::add_node(NodeId node_id, bool is_inherited) {
 
 void WitnessRegistry::update_nodes() {
   const Membership& membership = keeper_.get_stored_state().membership;
+  // cluster.toml also lists the planned nodes, which have not served.
+  if (nodes_.size() <= membership.nodes.size() + membership.planned_nodes.size()) {
+    nodes_.resize(is_inherited_.size());
+  }
   for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {
     if (node_id < is_inherited_.size()) {
       update_node(node_id, membership.nodes[node_id]);
@@ -69,6 +70,19 @@ void WitnessRegistry::update_node(NodeId node_id, const NodeConfig& config) {
 
 std::vector<std::string> WitnessRegistry::list_unmerged_managers() const {
   return consensus_ != nullptr ? consensus_->list_unmerged_managers() : std::vector<std::string>();
+}
+
+std::string_view WitnessRegistry::find_unknown_address(NodeId node_id) const {
+  if (node_id >= file_nodes_.size()) return {};
+  const Membership& membership = keeper_.get_stored_state().membership;
+  const std::vector<ReplicaConfig>& members = membership.nodes[node_id].replicas;
+  for (const ReplicaConfig& replica : file_nodes_[node_id].replicas) {
+    if (std::ranges::count(members, replica.address, &ReplicaConfig::address) == 0 &&
+        check_unused_address(replica.address, membership).ok()) {
+      return replica.address;
+    }
+  }
+  return {};
 }
 
 bool WitnessRegistry::can_lose_manager(size_t answering_manager_count) const {

@@ -25,7 +25,7 @@ class WitnessRegistry {
   WitnessRegistry(const ManagerOptions& options, Scheduler& scheduler, const StateKeeper& keeper,
                   PollFunction poll_replicas);
 
-  // `consensus` is null with etcd. Otherwise it must outlive the registry.
+  // `consensus` is null with etcd. It and `config` must outlive the registry.
   void set_managers(Consensus* consensus, const ClusterConfig& config);
   // Precondition: `node_id` is the number of earlier calls, and is in the stored membership.
   // `is_inherited`: this leader did not add the node, so it may have served without a failure
@@ -37,6 +37,9 @@ class WitnessRegistry {
   std::span<const WitnessNode> get_nodes() const { return nodes_; }
   // Returns the addresses of the managers that may have stored more than this leader.
   std::vector<std::string> list_unmerged_managers() const;
+  bool uses_etcd() const { return consensus_ == nullptr; }
+  // Returns RecoveryEvidence::unknown_address.
+  std::string_view find_unknown_address(NodeId node_id) const;
   // Returns whether the managers would have a leader after one more failure. On etcd they do not
   // see each other, so `answering_manager_count` must come from a replica's Report.
   bool can_lose_manager(size_t answering_manager_count) const;
@@ -80,6 +83,7 @@ class WitnessRegistry {
 
   const StateKeeper& keeper_;
   Consensus* consensus_ = nullptr;
+  std::span<const NodeConfig> file_nodes_;
   PollFunction poll_replicas_;
   // The nodes of the stored membership, and then the nodes that only cluster.toml lists.
   std::vector<WitnessNode> nodes_;

@@ -21,8 +21,9 @@ enum class WitnessSet : uint8_t {
 WitnessSet choose_witness_set(const RecoveryEvidence& evidence, const CopyStates& copies,
                               QuorumKind quorum) {
   if (evidence.entry_ballot == 0) {
-    return is_first_start(evidence) && evidence.is_inherited ? WitnessSet::kAllServers
-                                                             : WitnessSet::kNone;
+    // A restored node has records and no entry. Only voters with a record have had an election.
+    const bool has_had_election = quorum == QuorumKind::kVoters && !is_first_start(evidence);
+    return evidence.is_inherited && !has_had_election ? WitnessSet::kAllServers : WitnessSet::kNone;
   }
   if (quorum == QuorumKind::kSurvivor) return WitnessSet::kAllServers;
   if (quorum == QuorumKind::kExclusion) return WitnessSet::kHalfOfEachNode;

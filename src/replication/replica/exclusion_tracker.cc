@@ -6,9 +6,13 @@
 
 namespace minitx {
 
-ExclusionTracker::ExclusionTracker(Ballot ballot, const Exclusion& stored, Duration delay,
-                                   TimePoint now)
-    : delay_(delay), report_{ballot}, last_vote_times_{now, now, now} {
+ExclusionTracker::ExclusionTracker(const Promote& promotion, Duration delay, TimePoint now)
+    : delay_(delay), report_{promotion.ballot}, last_vote_times_{now, now, now} {
+  const size_t age_count = std::min(promotion.report_ages.size(), last_vote_times_.size());
+  for (size_t index = 0; index < age_count; ++index) {
+    last_vote_times_[index] -= std::clamp(promotion.report_ages[index], {}, delay);
+  }
+  const Exclusion& stored = promotion.stored_exclusion;
   if (!stored.is_active()) return;
   set_report(stored.replica_index);
   uncounted_index_ = stored.replica_index;
@@ -20,7 +24,7 @@ void ExclusionTracker::set_report(uint8_t replica_index) {
 }
 
 bool ExclusionTracker::update_positions(const Positions& positions, Lsn persisted_lsn,
-                                        TimePoint now) {
+                                        bool has_manager, TimePoint now) {
   size_t complete_count = 0;
   for (size_t index = 0; index < positions.size(); ++index) {
     if (!positions[index].is_responsive_voter) continue;
@@ -44,7 +48,7 @@ bool ExclusionTracker::update_positions(const Positions& positions, Lsn persiste
       complete_count < positions.size() - 1 || get_lsn_ballot(persisted_lsn) != report_.ballot) {
     return false;
   }
-  if (uncounted_index_.value_or(index) != index) return false;
+  if (!has_manager || uncounted_index_.value_or(index) != index) return false;
   marker_lsn_.reset();
   uncounted_index_ = index;
   set_report(index);

@@ -8,7 +8,7 @@
 #include <optional>
 #include <span>
 
-#include "control/exclusion.h"
+#include "control/control_messages.h"
 #include "env/scheduler.h"
 
 namespace minitx {
@@ -21,17 +21,20 @@ class ExclusionTracker {
   };
   using Positions = std::array<ReplicaPosition, Exclusion::kReplicaCount>;
 
-  // `stored` is what the managers had when they promoted the primary of `ballot`.
-  ExclusionTracker(Ballot ballot, const Exclusion& stored, Duration delay, TimePoint now);
+  ExclusionTracker(const Promote& promotion, Duration delay, TimePoint now);
 
-  // Returns whether get_report has changed.
-  bool update_positions(const Positions& positions, Lsn persisted_lsn, TimePoint now);
+  // Returns whether get_report has changed. Only a manager can end an exclusion, so none starts
+  // without `has_manager`.
+  bool update_positions(const Positions& positions, Lsn persisted_lsn, bool has_manager,
+                        TimePoint now);
   // Returns whether `stored` ends the exclusion. The log up to `last_lsn` has the marker of the
   // end, or has no data record of this ballot.
   bool handle_stored_exclusion(const Exclusion& stored, Lsn last_lsn);
 
   const Exclusion& get_report() const { return report_; }
   std::optional<size_t> get_uncounted_index() const { return uncounted_index_; }
+  // Returns whether the uncounted replica is back, and waits for the managers to store that.
+  bool awaits_stored_end() const { return is_ending_; }
 
  private:
   void set_report(uint8_t replica_index);

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "control/control_messages.h"
 #include "env/spare_object.h"
 #include "protocol/message_channel.h"
 #include "replica/journal_client.h"
@@ -47,6 +48,8 @@ class Follower {
   // A voter has forgotten nothing that a quorum relies on it for, and so counts toward quorums. A
   // restart or a lost copy ends that (S14).
   bool is_voter() const { return is_voter_; }
+  Generation get_generation() const { return generation_; }
+  void set_generation(Generation generation) { generation_ = generation; }
   void set_voter(bool is_voter) { is_voter_ = is_voter; }
   uint64_t get_incarnation() const { return incarnation_; }
   bool has_primary() const { return primary_detector_.has_primary(); }
@@ -111,6 +114,7 @@ class Follower {
   // then fails on the AppendReply that has the new value, so no proxy confirms its reads.
   uint64_t incarnation_ = scheduler_.generate_random();
   bool is_voter_ = false;
+  Generation generation_ = 0;
   bool has_refused_old_primary_ = false;
   uint64_t acknowledgment_count_ = 0;
 

@@ -17,7 +17,7 @@ constexpr int kCopyStallFactor = 10;
 
 }  // namespace
 
-Primary::Primary(const Hello& hello, std::string address, const Exclusion& stored_exclusion,
+Primary::Primary(const Hello& hello, std::string address, const Promote& promotion,
                  const ReplicaOptions& options, Scheduler& scheduler, Network& network,
                  LocalCopy& copy, Observer& observer)
     : options_(options),
@@ -26,7 +26,7 @@ Primary::Primary(const Hello& hello, std::string address, const Exclusion& store
       observer_(observer),
       ballot_(static_cast<Ballot>(hello.sender_id)),
       context_{options, scheduler, network, copy, *this, hello, std::move(address)},
-      exclusion_(ballot_, stored_exclusion, options.exclusion_delay, scheduler.get_time()),
+      exclusion_(promotion, options.exclusion_delay, scheduler.get_time()),
       start_record_reader_(std::in_place, copy.get_log(), copy.get_log().get_last_lsn()),
       last_lsn_(make_lsn(ballot_, 0)),
       flush_timer_(scheduler),
@@ -164,10 +164,13 @@ void Primary::update_exclusion() {
   positions[own_index_] = {true, copy_.get_log().get_synced_lsn()};
   for (size_t index = 0; index < links_.size(); ++index) {
     const FollowerProgress& progress = links_[index]->get_progress();
-    positions[index + (index >= own_index_)] = {progress.is_voter && links_[index]->is_responsive(),
-                                                progress.synced_lsn};
+    // A follower with a frozen disk still answers heartbeats.
+    const bool is_syncing = progress.is_disk_healthy || progress.synced_lsn >= get_persisted_lsn();
+    positions[index + (index >= own_index_)] = {
+        progress.is_voter && links_[index]->is_responsive() && is_syncing, progress.synced_lsn};
   }
-  if (exclusion_.update_positions(positions, get_persisted_lsn(), scheduler_.get_time())) {
+  if (exclusion_.update_positions(positions, get_persisted_lsn(), observer_.has_leading_manager(),
+                                  scheduler_.get_time())) {
     observer_.handle_report_change();
   }
 }

@@ -26,6 +26,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
     virtual void handle_log_progress() = 0;
     // Returns whether the primary cannot serve, because no manager can send its failure entry.
     virtual bool is_failure_entry_unreachable() const = 0;
+    virtual bool has_leading_manager() const = 0;
     // requests_hand_over or get_exclusion has changed.
     virtual void handle_report_change() = 0;
     // The checkpoint has lost a chunk, and a majority has the log.
@@ -38,7 +39,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
 
   // Appends the record that starts the ballot in `hello.sender_id`. The references must outlive the
   // primary. Call update_followers next.
-  Primary(const Hello& hello, std::string address, const Exclusion& stored_exclusion,
+  Primary(const Hello& hello, std::string address, const Promote& promotion,
           const ReplicaOptions& options, Scheduler& scheduler, Network& network, LocalCopy& copy,
           Observer& observer);
 
@@ -47,6 +48,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   void handle_storage_progress() { update_positions(); }
   void handle_stored_exclusion(const Exclusion& stored);
   const Exclusion& get_exclusion() const { return exclusion_.get_report(); }
+  bool awaits_end_of_exclusion() const { return exclusion_.awaits_stored_end(); }
   // Ends the term once the followers have the whole log, or after hand_over_timeout. No record may
   // be appended afterwards.
   void start_hand_over();

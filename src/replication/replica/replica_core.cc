@@ -310,9 +310,9 @@ bool ReplicaCore::handle_message(const Promote& promotion) {
   ++promotion_count_;
   follower_.set_voter(true);
   has_reported_end_lsn_ = false;
-  primary_ = std::make_unique<Primary>(
-      create_hello(ConnectionPurpose::kReplication), address_, promotion.stored_exclusion, options_,
-      scheduler_, replication_network_, copy_, static_cast<Primary::Observer&>(*this));
+  primary_ = std::make_unique<Primary>(create_hello(ConnectionPurpose::kReplication), address_,
+                                       promotion, options_, scheduler_, replication_network_, copy_,
+                                       static_cast<Primary::Observer&>(*this));
   primary_->update_followers(*find_node());
   update_image_location();
   manager_.schedule_report();

@@ -88,6 +88,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool is_failure_entry_unreachable() const override {
     return !participant_ && primary_->is_established() && !manager_.is_registered();
   }
+  bool has_leading_manager() const override { return manager_.is_registered(); }
   void handle_report_change() override { manager_.schedule_report(); }
   void handle_disk_failure() override { start_hand_over("its checkpoint is damaged"); }
   void handle_term_end(Ballot ballot) override;
@@ -97,6 +98,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   void send_report(MessageChannel& channel) override;
   bool handle_manager_message(ByteView message) override;
   bool handle_message(const CurrentBallot& current);
+  bool handle_message(const Superseded& notice);
   bool handle_message(const Promote& promotion);
   bool handle_message(const HandOver& hand_over);
   bool handle_message(const ExitPermission& permission);
@@ -154,7 +156,11 @@ class ReplicaCore final : private LocalCopy::Observer,
   Ballot ballot_ = 0;
   // ballot_ is at least what the manager had issued when this process started (S14).
   bool has_current_ballot_ = false;
-  bool diverges_from_majority_ = false;  // See CurrentBallot.
+  // See CurrentBallot.
+  bool diverges_from_majority_ = false;
+  uint64_t round_ = 0;
+  Exclusion known_exclusion_;
+  std::vector<Generation> generations_;
   // A stopping replica keeps its role until it is exiting.
   bool is_stopping_ = false;
   bool is_exiting_ = false;

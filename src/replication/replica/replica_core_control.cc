@@ -1,8 +1,11 @@
 // The part of ReplicaCore that answers the manager and describes the replica.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
 #include "base/safety_rules.h"
+#include "control/former_addresses.h"
 #include "control/membership_messages.h"
 #include "protocol/data_loss.h"
 #include "protocol/node_links.h"
@@ -37,6 +40,7 @@ KnownLsn get_known_lsn(const NodeState& state, NodeId node_id) {
 
 void ReplicaCore::send_registration(MessageChannel& channel, std::optional<size_t> target_index) {
   ++registration_count_;
+  round_ = 0;
   merge_logged_failures();
   Hello hello =
       create_hello(target_index ? ConnectionPurpose::kRelayedControl : ConnectionPurpose::kControl);
@@ -73,7 +77,7 @@ void ReplicaCore::send_new_failure_entries(MessageChannel& channel) {
 bool ReplicaCore::handle_manager_message(ByteView message) {
   return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, HandOver, Membership,
                           ExitPermission, CatchUpProgress, GetReplicaState, GetReplicaMembership,
-                          ProofRequest, Refusal>(
+                          ProofRequest, Superseded, Refusal>(
       message, [this](const auto& decoded) { return handle_message(decoded); });
 }
 
@@ -90,10 +94,28 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
       manager_.schedule_report();
     }
   }
+  follower_.set_generation(current.generation);
+  merge_generations(current.generations, generations_);
+  if (round_ != current.round || known_exclusion_ != current.stored_exclusion) {
+    manager_.schedule_report();
+  }
+  round_ = current.round;
+  known_exclusion_ = current.stored_exclusion;
   has_current_ballot_ = has_current_ballot_ || current.is_confirmed;
   if (primary_) primary_->handle_stored_exclusion(current.stored_exclusion);
   report_data_losses();
   return true;
+}
+
+bool ReplicaCore::handle_message(const Superseded&) {
+  if (std::exchange(has_current_ballot_, false)) {
+    spdlog::error("a later process has the replica's address; stop one of them: address={}",
+                  address_);
+  }
+  step_down();
+  follower_.set_voter(false);
+  follower_.disconnect();
+  return false;
 }
 
 bool ReplicaCore::handle_message(const HandOver& hand_over) {
@@ -209,8 +231,17 @@ bool ReplicaCore::handle_message(const GetReplicaState& request) {
 }
 
 bool ReplicaCore::handle_message(const Refusal& refusal) {
-  if (refusal.code != StatusCode::kUnavailable && refusal.code != StatusCode::kResourceExhausted) {
+  if (refusal.code == StatusCode::kUnavailable || refusal.code == StatusCode::kResourceExhausted) {
+    return false;
+  }
+  Task report_error = [this, refusal] {
     handle_fatal_error({refusal.code, "the manager refuses the replica: " + refusal.message});
+  };
+  // A replaced replica first stores its removal.
+  if (copy_.is_loaded() && find_former_replica(membership_, node_id_, address_)) {
+    store_membership(std::move(report_error));
+  } else {
+    report_error();
   }
   return false;
 }
@@ -281,6 +312,7 @@ Report ReplicaCore::create_report() {
   // A load postpones the failback. An election ranks it by Report::lacks_image.
   const bool awaits_load = follower_.has_primary() && copy_.is_loading_image();
   status.is_stopping = is_stopping_;
+  status.known_exclusion = known_exclusion_;
   status.declines_promotion =
       is_stopping_ || !copy_.is_disk_healthy() || follower_.is_catching_up() || awaits_load;
   status.persisted_lsn = std::max(copy_.get_persisted_lsn(), copy_.get_stored_persisted_lsn());
@@ -314,6 +346,10 @@ Report ReplicaCore::create_report() {
   report.reaches_follower_majority = follower_prober_.has_majority();
   if (primary_) report.exclusion = primary_->get_exclusion();
   report.lacks_image = lacks_image(copy_, options_);
+  report.awaits_confirmation = !has_current_ballot_;
+  report.round = round_;
+  report.generation = follower_.get_generation();
+  report.generations = generations_;
   report.answering_manager_count = manager_.count_answering_managers();
   return report;
 }
@@ -334,6 +370,9 @@ std::string ReplicaCore::describe_problem() {
                                                            : "the disk is stalled";
   }
   if (const Status capacity = acceptor_.check_capacity(); !capacity.ok()) return capacity.message();
+  if (participant_ && primary_->awaits_end_of_exclusion() && !manager_.is_registered()) {
+    return "it counts the excluded replica again only once a manager has stored its return";
+  }
   if (primary_) return participant_ ? "" : "the primary waits for its followers or the manager";
   if (follower_.is_catching_up()) return "catching up with the primary";
   if (follower_.is_hand_over_requested() && follower_.has_primary() &&

@@ -61,7 +61,10 @@ void ReplicaCore::update_manager_addresses() {
 }
 
 Status ReplicaCore::change_managers(uint64_t tool_id, const SetManagers& request) {
-  if (membership_.version == 0) handle_message(request.default_membership);
+  // The directory of a planned replica must not be bound to its address.
+  if (membership_.version == 0 && node_id_ < request.default_membership.nodes.size()) {
+    handle_message(request.default_membership);
+  }
   ManagerList current_list = get_manager_list(membership_);
   if (current_list.addresses.empty()) current_list.addresses = manager_.get_addresses();
   const ManagerList requested_list{request.addresses, request.former_addresses};

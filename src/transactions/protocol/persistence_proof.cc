@@ -38,14 +38,18 @@ void merge_watermark(const ProvenWatermark& watermark, ProvenWatermarks& target)
   }
 }
 
-PersistenceProver::PersistenceProver(const ClusterConfig& config)
+PersistenceProver::PersistenceProver(ByteView key)
     : mac_context_(create_mac_context(), EVP_MAC_CTX_free) {
+  std::copy_n(key.begin(), std::min(key.size(), key_.size()), key_.begin());
+}
+
+Bytes PersistenceProver::derive_key(const ClusterConfig& config) {
   const Bytes secret = "persistence proof" + encode(config.cluster_id) + config.server_secret;
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
   const int result =
       EVP_Digest(secret.data(), secret.size(), digest.data(), nullptr, EVP_sha256(), nullptr);
   MINITX_CHECK(result == 1, "SHA-256 has failed: input_bytes={}", secret.size());
-  std::copy_n(digest.begin(), key_.size(), key_.begin());
+  return {digest.begin(), digest.begin() + kKeyBytes};
 }
 
 uint64_t PersistenceProver::compute_proof(NodeId node_id, Lsn persisted_lsn, uint64_t term_id) {

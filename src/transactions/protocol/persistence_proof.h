@@ -31,7 +31,12 @@ void merge_watermark(const ProvenWatermark& watermark, ProvenWatermarks& target)
 
 class PersistenceProver {
  public:
-  explicit PersistenceProver(const ClusterConfig& config);
+  explicit PersistenceProver(const ClusterConfig& config) : PersistenceProver(derive_key(config)) {}
+  // `key` is a result of derive_key.
+  explicit PersistenceProver(ByteView key);
+
+  // The key reveals nothing of config.server_secret.
+  static Bytes derive_key(const ClusterConfig& config);
 
   // Returns a SipHash-2-4 tag. Repeating the last call for a node costs nothing. `term_id` is that
   // of the failure entry of the ballot of `persisted_lsn`. Precondition: node_id < kMaxNodeCount.
@@ -58,7 +63,9 @@ class PersistenceProver {
 
   uint64_t compute_tag(std::span<const uint64_t> message);
 
-  std::array<unsigned char, 16> key_{};
+  static constexpr size_t kKeyBytes = 16;
+
+  std::array<unsigned char, kKeyBytes> key_{};
   std::unique_ptr<evp_mac_ctx_st, void (*)(evp_mac_ctx_st*)> mac_context_;
   std::vector<CachedProof> cached_proofs_;  // By node id.
   std::array<uint64_t, 3> cached_position_{};

@@ -39,7 +39,9 @@ class BackupTest : public TestCluster, private BackupJob::Handler {
 
   // Node 0 serves from `old_disk`, because the manager forgets it and does not hear the client.
   void revert_without_witness(const SimulatedDisk::Snapshot& old_disk) {
-    world_.get_network().partition_hosts(client_process_.get_host_name(), get_manager().address);
+    for (const TestMachine& machine : machines_) {
+      world_.get_network().partition_hosts(client_process_.get_host_name(), machine.address);
+    }
     for (TestMachine* machine : {&get_manager(), &get_replica(0)}) machine->kill();
     get_manager().disk.restore_snapshot();
     get_replica(0).disk.restore_snapshot(old_disk);

@@ -1,7 +1,7 @@
 // A running client as the only witness of reverted disks.
 #include <fmt/core.h>
 
-#include "protocol/proof_messages.h"
+#include "protocol/witness_link.h"
 #include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
@@ -66,6 +66,11 @@ class ClientWitnessTest : public RecoveryCluster {
     return world_.get_time() - start_time;
   }
 
+  // The time from the registration of a node's last replica until the poll.
+  Duration get_poll_delay() const {
+    return kMaxWitnessAttemptTime + manager_options_.client_reconnect_timeout;
+  }
+
   void count_proof_requests() {
     world_.get_network().add_observer([this](const MessageEvent& event) {
       request_count_ += !event.is_delivery && event.destination_host.starts_with("client") &&
@@ -120,6 +125,65 @@ TEST_F(ClientWitnessTest, RunningManagerAsksAClientThroughAReplica) {
   EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
 }
 
+// The client's witness link ends with the replica, and its next attempt goes to a silent host.
+SAFETY_RULE_TEST_F(ClientWitnessTest, RestartWaitsForTheAttemptOfAWitnessLink,
+                   SafetyRule::kWitnessReconnection) {
+  start_cluster(1, 2);
+  read_counter();
+  partition_client_from_managers();
+  world_.get_network().partition_hosts(client_process_.get_host_name(), get_replica(0, 1).address);
+  world_.run_for(15s);
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  increment_counter();
+  get_replica(0).kill();
+  world_.run_for(4s);
+  restart_on_snapshot(get_replica(0), old_disk);
+  world_.run_for(10s);
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
+}
+
+// The parameters are the milliseconds for which the client is idle, and the servers have no power.
+class ClientWitnessPowerLossTest : public ClientWitnessTest,
+                                   public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(ClientWitnessPowerLossTest, IdleClientWithAHalfOpenConnectionIsAsked) {
+  const auto [idle_milliseconds, outage_milliseconds] = GetParam();
+  start_cluster(3, 1, 3);
+  const Snapshots old_disks = take_snapshots();
+  increment_counter();
+  world_.run_for(idle_milliseconds * 1ms);
+  for (TestMachine& machine : machines_) machine.lose_power();
+  world_.run_for(outage_milliseconds * 1ms);
+  expect_wait_for_current_disks(old_disks);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ClientWitnessPowerLossTest,
+                         testing::Combine(testing::Values(0, 700, 1400, 2100),
+                                          testing::Values(0, 500, 1500, 3000, 6000, 20000)));
+
+// A node that is restored from a salvage has records and no failure entry, as these snapshots do.
+TEST_F(ClientWitnessTest, NodeWithoutAFailureEntryWaitsForTheOtherNodes) {
+  Snapshots old_disks;
+  world_.get_network().add_observer([&](const MessageEvent& event) {
+    const auto report = decode_message<Report>(event.data);
+    if (old_disks.empty() && report && report->awaits_failure_entry &&
+        get_replica(0).get_status().synced_lsn != 0 &&
+        get_manager().manager->get_failure_log().find_latest_entry(0) == nullptr) {
+      old_disks = take_snapshots();
+    }
+  });
+  start_cluster(1, 2);
+  ASSERT_FALSE(old_disks.empty());
+  ASSERT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
+  world_.run_for(1s);
+  crash_cluster();
+  for (const size_t index : {0, 1}) restart_on_snapshot(machines_[index], old_disks[index]);
+  world_.run_for(10s);
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kAbsentWitness);
+  start_machine(get_replica(0, 1));
+  wait_until([&] { return get_node_status().wait_kind == WaitKind::kOldCopies; });
+}
+
 TEST_F(ClientWitnessTest, FirstStartAsksTheClients) {
   start_cluster(1);
   increment_counter();
@@ -152,6 +216,14 @@ TEST_F(ClientWitnessTest, ProofOutlastsItsClientAndTheLeader) {
   EXPECT_EQ(salvage_after_refusal().read_counter(), 0);
 }
 
+TEST_F(ClientWitnessTest, ProofOutlastsAChangeOfTheClusterToken) {
+  start_cluster(1);
+  const Snapshots old_disks = take_snapshots();
+  increment_counter();
+  config_.server_secret = "rotated";
+  expect_wait_for_current_disks(old_disks);
+}
+
 TEST_F(ClientWitnessTest, InvalidProofsDelayNoRestart) {
   start_cluster(1);
   increment_counter();
@@ -162,8 +234,29 @@ TEST_F(ClientWitnessTest, InvalidProofsDelayNoRestart) {
     reply->proofs.push_back({.node_id = kMaxNodeCount, .persisted_lsn = make_lsn(1, 100)});
     return {encode(ProofReply::kType, *reply)};
   });
-  EXPECT_LT(measure_restart(), manager_options_.client_reconnect_timeout + 100ms);
+  EXPECT_LT(measure_restart(), get_poll_delay() + 100ms);
   EXPECT_EQ(read_counter(), 1);
+}
+
+// The parameter is whether the log is still busy at the crash.
+class RecentDiskTest : public RecoveryCluster, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RecentDiskTest, testing::Bool());
+
+TEST_P(RecentDiskTest, DiskThatIsJustAheadStopsTheNodeAndKeepsItsRecords) {
+  replica_options_.storage.scrub_interval = 1h;
+  start_cluster(3);
+  const Snapshots old_disks = take_snapshots();
+  for (int count = 0; count < (GetParam() ? 10 : 1); ++count) increment_counter();
+  if (!GetParam()) world_.run_for(3 * replica_options_.storage.idle_frame_delay);
+  wait_until_synced(2);
+  const Lsn synced_lsn = get_replica(2).get_status().synced_lsn;
+  const Snapshots current_disks = crash_cluster();
+  start_on_snapshots(old_disks);
+  ASSERT_TRUE(get_node_status().is_available);
+  restart_on_snapshot(get_replica(2), current_disks[3]);
+  world_.run_for(5s);
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kDataLoss);
+  EXPECT_EQ(get_replica(2).get_status().last_lsn, synced_lsn);
 }
 
 TEST_F(ClientWitnessTest, FailoverAsksNoClient) {
@@ -182,8 +275,7 @@ TEST_F(ClientWitnessTest, SilentClientsDelayARestartByOneTimeout) {
   add_readers(2);
   other_clients_[0].process.pause();
   other_clients_[1].process.lose_power();
-  EXPECT_LT(measure_restart(), manager_options_.client_reconnect_timeout +
-                                   manager_options_.client_reply_timeout + 100ms);
+  EXPECT_LT(measure_restart(), get_poll_delay() + manager_options_.client_reply_timeout + 100ms);
   EXPECT_EQ(read_counter(), 1);
 }
 
@@ -203,6 +295,7 @@ TEST_F(ClientWitnessTest, OnePollFindsTheWitnessAmongThousandsOfClients) {
   for (TestMachine& machine : machines_) {
     if (machine.node_id) start_machine(machine);
   }
+  world_.run_for(get_poll_delay());
   wait_until_operator_is_needed();
   EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
   wait_until([&] { return get_node_status(7).is_available; });

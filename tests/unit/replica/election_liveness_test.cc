@@ -164,6 +164,8 @@ TEST_F(ElectionLivenessTest, ManagerWithoutAQuorumStartsNoFailback) {
 }
 
 TEST_F(ElectionLivenessTest, NewPrimaryThatLosesItsManagerLinkIsReplaced) {
+  // Built-in managers would confirm no ballot beside the absent replica.
+  config_.etcd_endpoints = {"http://etcd:2379"};
   start_cluster(3);
   get_replica(0).kill();
   wait_until([&] { return get_replica(1).get_status().role == ReplicaRole::kPrimary; });
@@ -175,6 +177,8 @@ TEST_F(ElectionLivenessTest, NewPrimaryThatLosesItsManagerLinkIsReplaced) {
 }
 
 TEST_F(ElectionLivenessTest, NewPrimaryThatMissesItsStoredFailureEntryIsReplaced) {
+  // Built-in managers would confirm no ballot beside the absent replica.
+  config_.etcd_endpoints = {"http://etcd:2379"};
   start_cluster(3);
   get_replica(0).kill();
   wait_until([&] { return get_replica(1).get_status().role == ReplicaRole::kPrimary; });

@@ -1,5 +1,4 @@
 // Restarts of a node of three replicas while one has been absent for 10 s.
-#include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -72,10 +71,12 @@ TEST_F(ExclusionTest, EitherOtherReplicaRestartsRepeatedly) {
   EXPECT_EQ(read_counter(), 7);
 }
 
-TEST_F(ExclusionTest, NodeServesAfterPowerFailures) {
+// A revert of the managers and of one replica would look the same.
+TEST_F(ExclusionTest, NodeWaitsAfterPowerFailures) {
   exclude_last_replica(/*manager_count=*/3);
   for (const uint64_t expected_counter : {2, 3}) {
     restart_without_last_replica();
+    expect_resume({&get_replica(2)});
     EXPECT_EQ(read_counter(), expected_counter);
     increment_counter();
   }
@@ -83,6 +84,20 @@ TEST_F(ExclusionTest, NodeServesAfterPowerFailures) {
   wait_until_healthy();
   expect_equal_images();
   EXPECT_FALSE(get_node_status().replicas[2].is_excluded);
+}
+
+TEST_F(ExclusionTest, ExclusionOutlastsTheLeadingManager) {
+  exclude_last_replica(/*manager_count=*/3);
+  get_leading_manager().kill();
+  kill_replicas();
+  for (const size_t index : {0, 1}) start_machine(get_replica(index));
+  EXPECT_EQ(read_counter(), 2);
+}
+
+TEST_F(ExclusionTest, NextLeaderOnEtcdDoesNotRelyOnTheExclusion) {
+  config_.etcd_endpoints = {"http://etcd:2379"};
+  exclude_last_replica();
+  expect_wait_for_last_replica(2);
 }
 
 TEST_F(ExclusionTest, WitnessesWithoutNewEntriesDelayNoRestart) {
@@ -103,10 +118,66 @@ TEST_F(ExclusionTest, UndetectedRevertLosesNothing) {
   exclude_last_replica();
   const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
   increment_counter();
+  for (const size_t index : {0, 1}) get_replica(index).lose_power();
+  replace_client();
+  get_replica(0).disk.restore_snapshot(old_disk);
+  for (const size_t index : {0, 1}) start_machine(get_replica(index));
+  EXPECT_EQ(read_counter(), 3);
+}
+
+TEST_F(ExclusionTest, UndetectedRevertInAPowerFailureLosesNothing) {
+  exclude_last_replica();
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  increment_counter();
   cut_power();
   get_replica(0).disk.restore_snapshot(old_disk);
   restart_without_last_replica();
+  expect_resume({&get_replica(2)});
   EXPECT_EQ(read_counter(), 3);
+}
+
+TEST_F(ExclusionTest, FollowerWithAFrozenDiskIsExcludedUntilItSyncs) {
+  start_cluster(3);
+  get_replica(2).disk.set_stalled(true);
+  increment_counter();
+  world_.run_for(10s);
+  EXPECT_TRUE(get_node_status().replicas[2].is_excluded);
+  get_replica(1).kill();
+  get_replica(2).disk.set_stalled(false);
+  increment_counter();
+  EXPECT_FALSE(get_node_status().replicas[2].is_excluded);
+}
+
+TEST_F(ExclusionTest, FailbackDoesNotPostponeTheExclusion) {
+  start_cluster(3, 1, /*manager_count=*/3);
+  stop_gracefully(get_replica(0));
+  start_machine(get_replica(0));
+  wait_until_healthy();
+  ASSERT_FALSE(get_replica(0).get_status().is_serving);
+  get_replica(2).kill();
+  world_.run_for(10s);
+  ASSERT_TRUE(get_replica(0).get_status().is_serving);
+  EXPECT_TRUE(get_node_status().replicas[2].is_excluded);
+}
+
+TEST_F(ExclusionTest, NoExclusionStartsWithoutAManager) {
+  start_cluster(3);
+  increment_counter();
+  get_manager().kill();
+  isolate_machine(get_replica(2));
+  world_.run_for(11s);
+  world_.get_network().heal_partitions();
+  wait_until([&] { return get_replica(2).get_status().has_primary; });
+  get_replica(1).kill();
+  increment_counter();
+}
+
+TEST_F(ExclusionTest, PrimaryNamesTheWaitForTheStoredEnd) {
+  isolate_last_replica();
+  get_manager().kill();
+  world_.get_network().heal_partitions();
+  wait_until(
+      [&] { return get_replica(0).get_status().problem.starts_with("it counts the excluded"); });
 }
 
 TEST_F(ExclusionTest, EmptyDiskIsNoQuorum) {
@@ -131,6 +202,7 @@ TEST_F(ExclusionTest, ReturnEndsExclusion) {
 }
 
 SAFETY_RULE_TEST_F(ExclusionTest, ReturnCountsOnlyOnceStored, SafetyRule::kStoredInclusion) {
+  config_.settings.managers_have_own_disks = true;
   isolate_last_replica();
   const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
   get_manager().lose_power();
@@ -163,6 +235,9 @@ TEST_F(ExclusionTest, ManagerWithOwnDiskMayShareHost) {
 // disks of the second one and of the managers then return to the time of the exclusion.
 class RevertedExclusionTest : public ExclusionTest {
  protected:
+  // The witnesses matter only to managers that rely on a stored exclusion.
+  RevertedExclusionTest() { config_.settings.managers_have_own_disks = true; }
+
   void take_snapshots_during_exclusion(size_t node_count = 1, size_t manager_count = 1) {
     start_cluster(3, node_count, manager_count);
     isolate_machine(get_replica(2));
@@ -227,20 +302,18 @@ class RevertedExclusionTest : public ExclusionTest {
 };
 
 TEST_F(RevertedExclusionTest, RevertWithoutWitnessLosesNothing) {
+  config_.settings.managers_have_own_disks = false;
   take_snapshots_during_exclusion();
   commit_without_second_replica();
   cut_power();
   restart_on_old_disks();
-  world_.run_for(20s);
-  const bool serves_old_counter = get_node_status().is_available && read_counter() == 1;
-  EXPECT_KNOWN_BUG("EXCL1", EXPECT_FALSE(serves_old_counter));
+  expect_wait_and_no_loss();
 }
 
 TEST_F(RevertedExclusionTest, ReturningReplicaStopsNodeAfterLoss) {
   take_snapshots_during_exclusion();
   commit_without_second_replica();
-  // A replica stores its persisted LSN once per scrub_interval.
-  world_.run_for(2 * replica_options_.storage.scrub_interval);
+  world_.run_for(3 * replica_options_.storage.idle_frame_delay);
   cut_power();
   restart_on_old_disks();
   world_.run_for(20s);
@@ -382,7 +455,18 @@ TEST_F(RevertedExclusionTest, DeposedPrimaryGainsNoFollowerBeforeWitnessesAnswer
   expect_wait_and_no_loss();
 }
 
-TEST_F(ExclusionTest, FollowerAndManagerRestartBesideRunningPrimary) {
+// The primary could be deposed, and the other two disks reverted.
+TEST_F(ExclusionTest, RestartOfFollowerAndManagerWaitsBesideRunningPrimary) {
+  exclude_last_replica();
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) machine->lose_power();
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) start_machine(*machine);
+  expect_resume({&get_replica(2)});
+  increment_counter();
+  EXPECT_EQ(read_counter(), 3);
+}
+
+TEST_F(ExclusionTest, FollowerAndManagerWithOwnDiskRestartBesideRunningPrimary) {
+  config_.settings.managers_have_own_disks = true;
   exclude_last_replica();
   for (TestMachine* machine : {&get_manager(), &get_replica(1)}) machine->lose_power();
   for (TestMachine* machine : {&get_manager(), &get_replica(1)}) start_machine(*machine);

@@ -32,9 +32,9 @@ class ImageLocationTest : public TestCluster {
   }
 
   // Fails the primary while only the third replica, which never loads its image, has its whole log.
-  void fail_primary_while_second_replica_lags() {
+  void fail_primary_while_second_replica_lags(size_t manager_count = 3) {
     replica_options_.storage.background_load_delay = 1h;
-    start_with_data(/*manager_count=*/3);
+    start_with_data(manager_count);
     world_.get_network().block_link(get_replica(0).address, get_replica(1).address);
     increment_counter();
     get_replica(0).kill();
@@ -61,6 +61,13 @@ TEST_F(ImageLocationTest, PrimaryOnDiskHandsOverToAFollowerInMemory) {
   EXPECT_EQ(read_counter(), 2);
   world_.run_for(10s);
   EXPECT_EQ(get_replica(1).get_status().ballot, start_ballot + 2);
+}
+
+TEST_F(ImageLocationTest, PrimaryOnDiskKeepsItsRoleIfTheManagersCannotLoseAMember) {
+  replica_options_.max_primary_unloaded_bytes = 0;
+  fail_primary_while_second_replica_lags(/*manager_count=*/1);
+  world_.run_for(10s);
+  EXPECT_TRUE(is_primary(2));
 }
 
 TEST_F(ImageLocationTest, PrimaryWithASmallImageOnDiskKeepsItsRole) {

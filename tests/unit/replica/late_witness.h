@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/witness_link.h"
 #include "simulated_env/process.h"
 
 namespace minitx {
@@ -8,7 +9,7 @@ namespace minitx {
 // node has served. Both arguments must outlive the pause.
 inline void pause_beyond_client_poll(SimulatedWorld& world, SimulatedProcess& client) {
   client.pause();
-  world.schedule_task(2s, [&client] { client.resume(); });
+  world.schedule_task(kMaxWitnessAttemptTime + 2s, [&client] { client.resume(); });
 }
 
 }  // namespace minitx

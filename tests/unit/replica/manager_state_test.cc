@@ -73,7 +73,9 @@ TEST_F(ManagerStateTest, ClientKeepsWorkingWithEntriesThatNoServerHas) {
   tool.close();
   restart_manager({});
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
-    restart_machine(get_replica(0));
+    // Two polls of the clients would last until the manager appends the lost marker itself.
+    if (get_replica(0).process) stop_gracefully(get_replica(0));
+    start_machine(get_replica(0));
     wait_until_healthy();
     world_.run_for(1s);
   }

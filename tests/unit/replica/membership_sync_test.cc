@@ -2,6 +2,7 @@
 // once its replicas run.
 #include <gmock/gmock.h>
 
+#include "replica/membership_file.h"
 #include "unit/replica/test_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -104,6 +105,17 @@ TEST_F(MembershipSyncTest, CanceledPlanEndsItsReplicasAndFreesTheNodeId) {
   wait_until([&] { return added.fatal_error.code() == StatusCode::kNotFound; });
 }
 
+TEST_F(MembershipSyncTest, MoveOfAManagerBindsNoPlannedDirectory) {
+  start_cluster(3);
+  const Membership membership{.version = 1, .nodes = config_.nodes, .managers = {"manager:1"}};
+  plan_node();
+  const TestMachine& added = start_added_replica(0);
+  world_.run_for(1s);
+  ASSERT_EQ(execute_request(added, SetManagers{{"moved:1"}, {"manager:1"}, membership}).message(),
+            "");
+  EXPECT_EQ(read_membership_record(*added.mount, config_.cluster_id)->address, "");
+}
+
 // The parameter says whether the manager's store stands for etcd.
 class LostStoreTest : public MembershipSyncTest, public testing::WithParamInterface<bool> {
  protected:
@@ -137,6 +149,27 @@ TEST_P(LostStoreTest, RestartDoesNotWaitForAPlannedNodeThatTheFileLists) {
   for (const size_t index : {0, 1, 2}) start_added_replica(index);
   wait_until([&] { return get_node_count() == 2; });
   increment_counter(1);
+}
+
+TEST_P(LostStoreTest, ManagerFromBeforeThePlanDoesNotWaitForThePlannedNode) {
+  const SimulatedDisk::Snapshot disk_before_plan = get_manager().disk.take_snapshot();
+  plan_node();
+  restart_all_with_manager_disk(disk_before_plan);
+  ASSERT_TRUE(get_node_status().is_available) << get_node_status().wait_reason;
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_P(LostStoreTest, PlannedReplicasConfirmNoEmptiedManager) {
+  plan_node();
+  for (const size_t index : {0, 1}) start_added_replica(index);
+  for (size_t index = 0; index < 4; ++index) machines_[index].kill();
+  get_manager().disk.restore_snapshot({});
+  start_machine(get_manager());
+  world_.run_for(5s);
+  for (const size_t index : {0, 1, 2}) start_machine(get_replica(index));
+  world_.run_for(10s);
+  ASSERT_EQ(get_node_count(), 1);
+  EXPECT_EQ(read_counter(), 1);
 }
 
 TEST_P(LostStoreTest, RestartDoesNotWaitForACanceledNodeThatTheFileLists) {

@@ -321,8 +321,10 @@ TEST_P(OldDiskTest, ProofOfAClientStopsTheNodePermanently) {
 }
 
 TEST_P(OldDiskTest, ClaimWithoutAValidProofStopsNothing) {
+  // No manager has the key with which the replicas prove the update.
   get_manager().kill();
   increment_counter();
+  get_manager().disk.restore_snapshot();
   config_.server_secret = "rotated";
   swap_disks(old_disks_);
   start_machine(get_manager());
@@ -365,7 +367,8 @@ TEST_P(OldDiskTest, FalseClaimDoesNotDelayTheNextElection) {
   EXPECT_EQ(get_node_status().claimed_lost_lsn, make_lsn(1, 1 << 20));
   kill_node(0);
   start_node(0);
-  EXPECT_LT(increment_counter(), 300ms);
+  EXPECT_LT(increment_counter(),
+            kMaxWitnessAttemptTime + manager_options_.client_reconnect_timeout + 300ms);
 
   channel.send(DataLossClaim{2, make_lsn(1, 1)});
   wait_until([&] { return !channel.is_open(); });

@@ -92,6 +92,8 @@ TEST_F(QuorumRuleTest, SoleSurvivorGetsTwoNewReplicasAfterResume) {
 class TruncatingReplicaTest : public QuorumRuleTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(TruncatingReplicaTest, IsNotReplacedWithoutAMajority) {
+  // Built-in managers would confirm no ballot beside the absent replica.
+  if (GetParam()) config_.etcd_endpoints = {"http://etcd:2379"};
   start_cluster(3);
   increment_counter();
   TestMachine& deposed = get_replica(0);
@@ -331,7 +333,6 @@ TEST_F(QuorumRuleTest, FormattedDirectoryIsNotIntactDuringItsCatchUp) {
   start_cluster(3);
   increment_counter();
   world_.run_for(1s);
-  get_replica(2).kill();
   write_bulk_data();
   coordinator_.reset();
   restart_on_empty_disk(get_replica(1), true);

@@ -82,6 +82,8 @@ TEST_F(StagedImportTest, AbortedImportDoesNotMarkADivergedTailAsPersisted) {
   write_bulk_data();
   start_writes(4);
   lose_chunk(follower);
+  // The primary's pending connection must be later than the writes, which the import then awaits.
+  world_.run_for(2 * replica_options_.follower_timeout);
   reconnect_machine(follower);
 
   wait_until([&] { return follower.get_status().persisted_lsn > tail_lsn; });

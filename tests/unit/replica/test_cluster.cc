@@ -170,7 +170,15 @@ void TestCluster::wait_until_healthy() {
     const Manager* manager = get_leading_manager().manager.get();
     if (manager == nullptr || !manager->is_leader()) return false;
     const std::vector<NodeStatus> nodes = manager->get_cluster_status().nodes;
-    return std::all_of(nodes.begin(), nodes.end(), is_healthy);
+    // After a power loss, the manager still has the last report of the earlier process.
+    const auto is_restarting = [&](const TestMachine& machine) {
+      return machine.replica && *machine.node_id < nodes.size() &&
+             std::ranges::count(nodes[*machine.node_id].config.replicas, machine.address,
+                                &ReplicaConfig::address) != 0 &&
+             !is_voter(machine.get_status());
+    };
+    return std::all_of(nodes.begin(), nodes.end(), is_healthy) &&
+           std::ranges::none_of(machines_, is_restarting);
   });
 }
 

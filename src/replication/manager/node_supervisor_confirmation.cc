@@ -1,0 +1,133 @@
+// The part of NodeSupervisor that decides when a restarted or new replica may follow a primary, and
+// so become a voter. verification/membership.pml models it.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/safety_rules.h"
+#include "control/former_addresses.h"
+#include "control/quorum.h"
+#include "manager/election.h"
+#include "manager/exclusion_rule.h"
+#include "manager/node_supervisor.h"
+
+namespace minitx {
+
+void NodeSupervisor::handle_membership_sync(size_t index, uint64_t version) {
+  replicas_[index].synced_membership_version = version;
+  update_confirmations();
+}
+
+void NodeSupervisor::update_confirmations() {
+  std::erase_if(undecided_replacements_, [this](const UndecidedReplacement& replacement) {
+    return is_predecessor_fenced(replacement.index, /*round=*/0,
+                                 keeper_.get_state().membership.version);
+  });
+  if (ballot_confirmation_ == Confirmation::kMissing) return;
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    ReplicaView& replica = replicas_[index];
+    if (!replica.awaits_confirmation() || !may_confirm_replica(index, replica.attach_round))
+      continue;
+    replica.is_confirmed = true;
+    send_ballot(index);
+  }
+}
+
+bool NodeSupervisor::may_confirm_replica(size_t index, uint64_t round) const {
+  if (!are_managers_current(index, round)) return false;
+  // A replica with a record has been confirmed before. Any other may have a predecessor that still
+  // runs, at a former address or at the same one.
+  if (replicas_[index].report.status.last_lsn != 0) return true;
+  const Membership& membership = keeper_.get_state().membership;
+  const bool has_moved = !get_replacement(membership, node_id_, index).former_addresses.empty();
+  return is_predecessor_fenced(index, round, has_moved ? membership.version : 0) ||
+         !is_rule_enabled(SafetyRule::kSyncedReplacement);
+}
+
+// The restarted replica may have approved a move of the managers, and lost that with its disk. On
+// etcd, the write before its admission has proven the leadership.
+bool NodeSupervisor::are_managers_current(size_t index, uint64_t round) const {
+  if (witnesses_.uses_etcd() || replicas_[index].has_voted || destroyed_indexes_.any() ||
+      host_.has_node_with_voters_since(round) ||
+      !is_rule_enabled(SafetyRule::kUnreplacedManagers)) {
+    return true;
+  }
+  const RecoveryEvidence evidence =
+      collect_evidence([round](const ReplicaView& view) { return view.report.round >= round; });
+  if (has_election_quorum(evidence)) return true;
+  // See is_known_as_excluded.
+  for (size_t other = 0; evidence.excluded_index && other < replicas_.size(); ++other) {
+    if (other != evidence.excluded_index && is_voter(evidence.replicas[other].report->status)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool NodeSupervisor::has_voters_since(uint64_t round) const {
+  const size_t voter_count = std::ranges::count_if(replicas_, [round](const ReplicaView& view) {
+    return is_voter(view.report.status) && view.report.round >= round;
+  });
+  return intersects_every_majority(voter_count, replicas_.size());
+}
+
+// Every majority with the predecessor then has a replica that knows the successor's generation and
+// has synced its address.
+bool NodeSupervisor::is_predecessor_fenced(size_t index, uint64_t round,
+                                           uint64_t membership_version) const {
+  size_t remaining_count = 0;
+  size_t informed_count = 0;
+  for (size_t other = 0; other < replicas_.size(); ++other) {
+    if (other == index || destroyed_indexes_[other]) continue;
+    const ReplicaView& view = replicas_[other];
+    ++remaining_count;
+    informed_count += view.channel != nullptr && view.report.round >= round &&
+                      view.synced_membership_version >= membership_version;
+  }
+  return informed_count >= std::min(remaining_count, get_blocking_count(replicas_.size()));
+}
+
+bool NodeSupervisor::is_replacement_decided(size_t index) const {
+  return replicas_[index].report.status.last_lsn != 0 ||
+         is_predecessor_fenced(index, /*round=*/0, keeper_.get_state().membership.version);
+}
+
+void NodeSupervisor::record_replacement(size_t index, Membership old_membership) {
+  std::erase_if(undecided_replacements_, [index](const UndecidedReplacement& replacement) {
+    return replacement.index == index;
+  });
+  undecided_replacements_.push_back(
+      {index, std::move(old_membership), scheduler_.get_time() + options_.replica_timeout});
+}
+
+void NodeSupervisor::withdraw_expired_replacement(size_t index) {
+  const auto replacement =
+      std::ranges::find(undecided_replacements_, index, &UndecidedReplacement::index);
+  if (replacement == undecided_replacements_.end() || !has_had_voter_majority_ ||
+      scheduler_.get_time() < replacement->deadline || is_replacement_decided(index)) {
+    return;
+  }
+  spdlog::warn(
+      "a replacement that too few replicas have synced is withdrawn: node_id={} address={}",
+      node_id_, get_config().replicas[index].address);
+  Membership& membership = keeper_.modify_state().membership;
+  restore_replica(node_id_, index, replacement->old_membership, membership);
+  ++membership.version;
+  undecided_replacements_.erase(replacement);
+}
+
+void NodeSupervisor::record_exclusion() {
+  for (const ReplicaView& primary : replicas_) {
+    if (primary.report.status.role != ReplicaRole::kPrimary) continue;
+    const Exclusion& exclusion = primary.report.exclusion;
+    bool is_known = true;
+    for (size_t index = 0; index < replicas_.size(); ++index) {
+      is_known &= index == exclusion.replica_index ||
+                  replicas_[index].report.status.known_exclusion == exclusion;
+    }
+    store_exclusion(node_id_, primary.report, ballot_confirmation_ != Confirmation::kMissing,
+                    is_known, keeper_);
+  }
+}
+
+}  // namespace minitx

@@ -1,0 +1,308 @@
+// A node has one serving configuration, whatever happens to replacements of replicas and managers.
+#include <gmock/gmock.h>
+
+#include "control/former_addresses.h"
+#include "control/replacement_rule.h"
+#include "replica/membership_file.h"
+#include "unit/replica/recovery_cluster.h"
+#include "unit/safety_rules.h"
+
+namespace minitx {
+namespace {
+
+class SingleConfigurationTest : public RecoveryCluster {
+ protected:
+  void partition_machines(const Machines& left_machines, const Machines& right_machines) {
+    for (const TestMachine* left : left_machines) {
+      for (const TestMachine* right : right_machines) {
+        world_.get_network().partition_hosts(left->address, right->address);
+      }
+    }
+  }
+
+  // Also changes config_. The new manager is not started.
+  TestMachine& move_manager(const Machines& approving_replicas) {
+    TestMachine& manager = add_machine("moved:1", std::nullopt);
+    config_.managers = {{.address = manager.address, .former_addresses = {"manager:1"}}};
+    for (const TestMachine* replica : approving_replicas) {
+      EXPECT_EQ(execute_request(*replica, SetManagers{{"moved:1"}, {"manager:1"}}).message(), "");
+    }
+    return manager;
+  }
+
+  Status replace_last_replica() {
+    return execute_request(
+        get_manager(), ReplaceReplica{0, config_.nodes[0].replicas.back().address, {"spare:1"}});
+  }
+
+  // Only the manager and replica 0 get the replacement.
+  void replace_in_partition() {
+    start_cluster(3);
+    increment_counter();
+    partition_machines({&get_manager(), &get_replica(0)}, {&get_replica(1), &get_replica(2)});
+    EXPECT_THAT(replace_last_replica().message(), testing::HasSubstr("too few replicas have"));
+  }
+
+  TestMachine& start_spare_replica() {
+    TestMachine& spare = add_machine("spare:1", 0);
+    config_.nodes[0].replicas.back().address = spare.address;
+    start_machine(spare);
+    return spare;
+  }
+
+  bool becomes_voter(const TestMachine& replica) {
+    return world_.run_until([&] { return is_voter(replica.get_status()); }, 15s);
+  }
+};
+
+SAFETY_RULE_TEST_F(SingleConfigurationTest, NewReplicaVotesOnlyOnceTheOldOnesHaveSyncedIt,
+                   SafetyRule::kSyncedReplacement) {
+  start_cluster(3);
+  get_replica(2).kill();
+  get_replica(1).disk.set_stalled(true);
+  world_.run_for(1s);
+  EXPECT_FALSE(replace_last_replica().ok());
+  const TestMachine& spare = start_spare_replica();
+  EXPECT_FALSE(becomes_voter(spare));
+  EXPECT_FALSE(execute_request(ReplaceReplica{0, get_replica(2).address, {"spare:1"}}).ok());
+  get_replica(1).disk.set_stalled(false);
+  EXPECT_TRUE(becomes_voter(spare));
+}
+
+TEST_F(SingleConfigurationTest, UnsyncedReplacementGivesNoSecondMajority) {
+  replace_in_partition();
+  const ClusterConfig old_config = config_;
+  const TestMachine& spare = start_spare_replica();
+  config_ = old_config;
+  TestMachine& manager = move_manager({&get_replica(1), &get_replica(2)});
+  partition_machines({&get_manager(), &get_replica(0), &spare}, {&manager});
+  partition_machines({&spare}, {&get_replica(1), &get_replica(2)});
+  start_machine(manager);
+  EXPECT_FALSE(becomes_voter(spare));
+  replace_client();
+  increment_counter();
+  EXPECT_EQ(read_counter(), 2);
+}
+
+SAFETY_RULE_TEST_F(SingleConfigurationTest, UnsyncedReplacementEvictsNoCurrentCopy,
+                   SafetyRule::kDroppedReplacement) {
+  replace_in_partition();
+  for (TestMachine* machine : {&get_manager(), &get_replica(0)}) machine->kill();
+  TestMachine& manager = move_manager({&get_replica(1), &get_replica(2)});
+  start_machine(manager);
+  replace_client();
+  increment_counter();
+  get_replica(1).kill();
+  world_.get_network().heal_partitions();
+  start_machine(get_replica(0));
+  world_.run_for(5s);
+  ASSERT_EQ(get_node_status().config.replicas[2].address, get_replica(2).address);
+  if (!get_node_status().is_available) expect_resume({&get_replica(1)});
+  EXPECT_EQ(read_counter(), 2);
+  EXPECT_EQ(read_stored_membership(*get_replica(0).mount, config_.cluster_id)
+                ->nodes[0]
+                .replicas[2]
+                .address,
+            get_replica(2).address);
+}
+
+TEST_F(SingleConfigurationTest, UndecidedReplacementIsWithdrawnIfTheOldReplicaRuns) {
+  start_cluster(3);
+  increment_counter();
+  get_replica(1).lose_power();
+  EXPECT_THAT(replace_last_replica().message(), testing::HasSubstr("too few replicas have"));
+  world_.run_for(10s);
+  EXPECT_EQ(get_replica(2).fatal_error.message(), "");
+  increment_counter();
+  start_machine(get_replica(1));
+  wait_until_healthy();
+  EXPECT_EQ(replace_last_replica().message(), "");
+  wait_until([&] { return get_replica(2).fatal_error.code() == StatusCode::kNotFound; });
+  EXPECT_EQ(read_counter(), 2);
+}
+
+// Replica 1 of two is replaced, and the disks of replica 0 and of the manager are lost.
+class ReplacedReplicaTest : public SingleConfigurationTest {
+ protected:
+  void replace_second_replica() {
+    start_cluster(2);
+    ASSERT_EQ(execute_request(EnlargeNode{0, 2 * kNodeBytes}).message(), "");
+    increment_counter();
+    get_replica(1).kill();
+    world_.run_for(1s);
+    ASSERT_EQ(replace_last_replica().message(), "");
+    start_spare_replica();
+    increment_counter();
+  }
+
+  void expect_wait_for_spare_replica() {
+    crash_cluster();
+    for (TestMachine* machine : {&get_manager(), &get_replica(0)})
+      restart_on_snapshot(*machine, {});
+    start_machine(get_replica(1));
+    world_.run_for(10s);
+    ASSERT_FALSE(get_node_status().is_available);
+    start_machine(machines_.back());
+    EXPECT_EQ(read_counter(), 2);
+  }
+};
+
+SAFETY_RULE_TEST_F(ReplacedReplicaTest, RestartWaitsForAReplicaThatOnlyTheFileLists,
+                   SafetyRule::kListedReplicas) {
+  replace_second_replica();
+  expect_wait_for_spare_replica();
+}
+
+TEST_F(ReplacedReplicaTest, RefusedReplicaStoresItsRemoval) {
+  replace_second_replica();
+  config_.nodes[0].replicas[1].address = get_replica(1).address;
+  start_machine(get_replica(1));
+  wait_until([&] { return !get_replica(1).fatal_error.ok(); });
+  expect_wait_for_spare_replica();
+}
+
+SAFETY_RULE_TEST_F(SingleConfigurationTest, ReplacedManagerConfirmsNoBallot,
+                   SafetyRule::kUnreplacedManagers) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(3s);
+  const ClusterConfig old_config = config_;
+  const SimulatedDisk::Snapshot old_disk = get_replica(2).disk.take_snapshot();
+  TestMachine& manager = move_manager({});
+  partition_machines({&get_manager(), &get_replica(0)},
+                     {&get_replica(1), &get_replica(2), &manager});
+  for (const size_t index : {1, 2}) {
+    ASSERT_EQ(
+        execute_request(get_replica(index), SetManagers{{"moved:1"}, {"manager:1"}}).message(), "");
+  }
+  start_machine(manager);
+  replace_client();
+  increment_counter();
+
+  get_replica(2).kill();
+  world_.get_network().heal_partitions();
+  partition_machines({&get_manager(), &get_replica(0), &get_replica(2)},
+                     {&get_replica(1), &manager});
+  config_ = old_config;
+  restart_on_snapshot(get_replica(2), old_disk);
+  EXPECT_FALSE(becomes_voter(get_replica(2)));
+}
+
+TEST_F(SingleConfigurationTest, RestartBesideAnAbsentReplicaWaitsForResume) {
+  start_cluster(3);
+  increment_counter();
+  for (const size_t index : {1, 2}) get_replica(index).kill();
+  start_machine(get_replica(2));
+  wait_until_operator_is_needed();
+  EXPECT_THAT(get_node_status().wait_reason, testing::HasSubstr("confirms its ballot"));
+  expect_resume({&get_replica(1)});
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(SingleConfigurationTest, VotersOfAnotherNodeProveTheManagersCurrent) {
+  start_cluster(3, 2);
+  increment_counter();
+  for (const size_t index : {1, 2}) get_replica(index).kill();
+  start_machine(get_replica(2));
+  EXPECT_LT(increment_counter(), 1s);
+}
+
+TEST_F(SingleConfigurationTest, ExclusionCountsOnlyOnceBothOtherReplicasKnowIt) {
+  start_cluster(3);
+  partition_machines({&get_replica(2)}, {&get_replica(0)});
+  partition_machines({&get_replica(1)}, {&get_manager()});
+  world_.run_for(15s);
+  EXPECT_FALSE(get_node_status().replicas[2].is_excluded);
+  world_.get_network().unblock_link(get_replica(1).address, get_manager().address);
+  world_.get_network().unblock_link(get_manager().address, get_replica(1).address);
+  wait_until([&] { return get_node_status().replicas[2].is_excluded; });
+  const std::vector<ReplicaStatus> statuses = {
+      {}, get_replica(1).get_status(), get_replica(2).get_status()};
+  EXPECT_TRUE(is_known_as_excluded(statuses, 2));
+  EXPECT_FALSE(is_known_as_excluded(statuses, 1));
+}
+
+// Translates one address, like the name server of a host.
+class RenamingNetwork final : public Network {
+ public:
+  RenamingNetwork(Network& network, std::string name, const std::string& target)
+      : network_(network), name_(std::move(name)), target_(target) {}
+
+  std::unique_ptr<Connection> connect(const std::string& address,
+                                      ConnectionHandler& handler) override {
+    return network_.connect(address == name_ ? target_ : address, handler);
+  }
+  StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
+                                             AcceptCallback callback) override {
+    return network_.listen(address == name_ ? target_ : address, std::move(callback));
+  }
+
+ private:
+  Network& network_;
+  const std::string name_;
+  const std::string& target_;
+};
+
+// The host of replica 2 is cut off and rebuilt under its name. Replica 1 still resolves that name
+// to the former machine.
+class RebuiltHostTest : public SingleConfigurationTest {
+ protected:
+  std::unique_ptr<Network> create_network(SimulatedProcess& process) override {
+    if (process.get_host_name() != "node0-0:1") return nullptr;
+    return std::make_unique<RenamingNetwork>(process, "node0-2:1", target_);
+  }
+
+  TestMachine& rebuild_host() {
+    start_cluster(3);
+    increment_counter();
+    world_.run_for(3s);
+    isolate_machine(get_replica(2));
+    TestMachine& machine = add_machine(target_ = "rebuilt:1", 0);
+    machine.process = std::make_unique<SimulatedProcess>(world_, machine.address);
+    machine.mount = machine.disk.mount(*machine.process);
+    machine.network = std::make_unique<RenamingNetwork>(*machine.process, "node0-2:1", target_);
+    machine.replica = std::make_unique<Replica>(config_, 0, "node0-2:1", 2, *machine.process,
+                                                *machine.network, *machine.mount, replica_options_);
+    EXPECT_TRUE(machine.replica->start([](const Status&) {}).ok());
+    EXPECT_TRUE(becomes_voter(machine));
+    return machine;
+  }
+
+  // Only replica 0 and the rebuilt machine commit an update.
+  void expect_no_election_by_former_machine(const TestMachine& rebuilt) {
+    world_.get_network().heal_partitions();
+    partition_machines({&get_replica(0), &rebuilt},
+                       {&get_manager(), &get_replica(1), &get_replica(2)});
+    increment_counter();
+    EXPECT_FALSE(world_.run_until(
+        [&] {
+          return get_replica(1).get_status().is_serving || get_replica(2).get_status().is_serving;
+        },
+        15s));
+  }
+
+  std::string target_ = "node0-2:1";
+};
+
+SAFETY_RULE_TEST_F(RebuiltHostTest, FormerMachineDoesNotVote, SafetyRule::kReplicaGenerations) {
+  expect_no_election_by_former_machine(rebuild_host());
+}
+
+TEST_F(RebuiltHostTest, FormerMachineDoesNotVoteUnderAnEmptiedManager) {
+  const TestMachine& rebuilt = rebuild_host();
+  get_manager().kill();
+  partition_machines({&get_manager()}, {&get_replica(0), &rebuilt});
+  restart_on_snapshot(get_manager(), {});
+  expect_no_election_by_former_machine(rebuilt);
+}
+
+TEST_F(RebuiltHostTest, FormerMachineDoesNotDisplaceItsSuccessor) {
+  const TestMachine& rebuilt = rebuild_host();
+  world_.get_network().heal_partitions();
+  wait_until([&] { return !is_voter(get_replica(2).get_status()); });
+  EXPECT_FALSE(world_.run_until([&] { return get_node_status().replicas[2].pid != 2; }, 10s));
+  EXPECT_TRUE(is_voter(rebuilt.get_status()));
+}
+
+}  // namespace
+}  // namespace minitx
