@@ -235,6 +235,18 @@ void stress_proxies(Scenario& scenario, Random& random) {
   add_proxies(scenario, random);
 }
 
+// Power fails while only the host journals have the last records, and no witness knows of them.
+void stress_host_journals(Scenario& scenario, Random& random) {
+  scenario.node_count = 1;
+  scenario.replica_count = 3;
+  scenario.client_count = 2;
+  scenario.fault_count = 12;
+  scenario.fault_kinds = {kLoseLogTail, kLoseLogTail, kCrashClient, kPauseClient};
+  add_proxies(scenario, random);
+  scenario.proxies->missing_probability = 0;
+  scenario.proxies->journal.max_hold_time = 1s;
+}
+
 }  // namespace
 
 void add_proxies(Scenario& scenario, Random& random) {
@@ -265,6 +277,7 @@ const std::map<std::string, Profile>& get_profiles() {
       {"stopped_clocks", stress_stopped_clocks},
       {"rolling_restart", stress_rolling_restart},
       {"proxies", stress_proxies},
+      {"host_journals", stress_host_journals},
       {"backup", stress_backup},
       {"disk_loss", stress_disk_loss},
       {"diverged_history", stress_diverged_history},

@@ -120,7 +120,7 @@ const std::map<std::string, std::string> kProfilesByRule = {
     {"complete_survivor", "disk_loss"},
     {"term_ids", "diverged_history"},
     {"journal_revocation", "proxies"},
-    {"journal_recovery", "proxies"},
+    {"journal_recovery", "host_journals"},
 };
 
 // A stuck cluster or a broken invariant does not show that the checkers see a wrong answer.
