@@ -117,7 +117,7 @@ class FileStateStore final : public StateStore, private FailureOnlyStorageHandle
     set_values(changes, state_.values);
     set_values(changes, recent_values_);
     const size_t recent_bytes = count_bytes(recent_values_);
-    if (2 * recent_bytes < count_bytes(state_.values) &&
+    if (2 * recent_bytes < count_bytes(state_.values) && !base_file_->has_removed_copy() &&
         recent_bytes <= count_bytes(changes) + kMaxRepeatedBytes) {
       changes_file_->store(encode(Changes{base_hash_, list_values(recent_values_)}));
     } else {

@@ -80,7 +80,8 @@ Status StateCopy::decode_state(StoredState stored) {
   store_version_ = stored.version;
   values_ = std::move(stored.values);
   std::erase_if(values_, [](const auto& item) { return item.second.empty(); });
-  position_ = {.version = stored.version};
+  // Release 0.2.1 stored no position. A changes file whose base file is gone gives no values.
+  position_ = {.version = values_.empty() ? 0 : stored.version};
   MINITX_RETURN_IF_ERROR(extract_value(values_, kPositionKey, position_));
   stored_position_ = position_;
   MINITX_RETURN_IF_ERROR(extract_value(values_, kPromiseKey, promised_term_));
