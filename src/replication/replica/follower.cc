@@ -108,7 +108,10 @@ bool Follower::handle_message(const Lead& lead) {
       return false;
     }
     session_.phase = Phase::kPrepared;
-    channel_.send(Follow{.incarnation = incarnation_, .needs_copy = true, .is_voter = is_voter_});
+    channel_.send(Follow{.incarnation = incarnation_,
+                         .needs_copy = true,
+                         .is_voter = is_voter_,
+                         .generation = generation_});
     return true;
   }
   // A formatted directory of a node that has data may replace a lost disk.
@@ -139,7 +142,7 @@ void Follower::handle_copy_change() {
   const Lsn persisted_lsn = std::max(copy_.get_persisted_lsn(), copy_.get_stored_persisted_lsn());
   channel_.send(Follow{digests.find_position(copy_.get_log().get_last_lsn()),
                        digests.find_position(persisted_lsn), incarnation_, /*needs_copy=*/false,
-                       copy_.is_log_full(), is_voter_});
+                       copy_.is_log_full(), is_voter_, generation_});
 }
 
 // A voter stays one, since it keeps its data until the copy has all that it held. A replica with a

@@ -147,7 +147,10 @@ bool FollowerLink::can_continue_log(const LogPosition& position) const {
 }
 
 bool FollowerLink::handle_message(const Follow& follow) {
-  if (session_.phase > Phase::kAwaitingFollow) return false;
+  if (session_.phase > Phase::kAwaitingFollow ||
+      !context_.observer.accept_generation(address_, follow.generation)) {
+    return false;
+  }
   const LogPosition& last = follow.last_position;
   session_.is_forked =
       context_.copy.get_digests().contradicts(last) &&

@@ -35,6 +35,8 @@ class FollowerLink {
     virtual bool has_majority_without(const FollowerLink& follower, Lsn lsn) const = 0;
     virtual void handle_follower_progress() = 0;
     // The next two methods must not destroy the link.
+    // Returns false if a later process has the address. Otherwise no earlier one is accepted again.
+    virtual bool accept_generation(const std::string& address, Generation generation) = 0;
     virtual void handle_higher_ballot(Ballot ballot) = 0;
     // The follower has records that may be persisted, and that the primary's log excludes.
     virtual void handle_log_conflict() = 0;

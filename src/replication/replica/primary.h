@@ -27,6 +27,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
     // Returns whether the primary cannot serve, because no manager can send its failure entry.
     virtual bool is_failure_entry_unreachable() const = 0;
     virtual bool has_leading_manager() const = 0;
+    // See FollowerLink::Observer.
+    virtual bool accept_generation(const std::string& address, Generation generation) = 0;
     // requests_hand_over or get_exclusion has changed.
     virtual void handle_report_change() = 0;
     // The checkpoint has lost a chunk, and a majority has the log.
@@ -106,6 +108,9 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   }
   bool has_majority_without(const FollowerLink& follower, Lsn lsn) const override;
   void handle_follower_progress() override { update_positions(); }
+  bool accept_generation(const std::string& address, Generation generation) override {
+    return observer_.accept_generation(address, generation);
+  }
   void handle_higher_ballot(Ballot ballot) override;
   void handle_log_conflict() override;
 

@@ -337,6 +337,15 @@ void ReplicaCore::handle_follower_change() {
   }
 }
 
+bool ReplicaCore::accept_generation(const std::string& address, Generation generation) {
+  const std::vector<ReplicaConfig>& replicas = find_node()->replicas;
+  const size_t index =
+      std::ranges::find(replicas, address, &ReplicaConfig::address) - replicas.begin();
+  generations_.resize(std::max(generations_.size(), index + 1));
+  generations_[index] = std::max(generations_[index], generation);
+  return generations_[index] == generation;
+}
+
 void ReplicaCore::handle_log_progress() {
   if (participant_) {
     if (participant_->is_deposed()) return start_hand_over("another primary has been elected");

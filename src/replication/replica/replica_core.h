@@ -89,6 +89,7 @@ class ReplicaCore final : private LocalCopy::Observer,
     return !participant_ && primary_->is_established() && !manager_.is_registered();
   }
   bool has_leading_manager() const override { return manager_.is_registered(); }
+  bool accept_generation(const std::string& address, Generation generation) override;
   void handle_report_change() override { manager_.schedule_report(); }
   void handle_disk_failure() override { start_hand_over("its checkpoint is damaged"); }
   void handle_term_end(Ballot ballot) override;

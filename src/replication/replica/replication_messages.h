@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "control/control_messages.h"
 #include "control/log_position.h"
 #include "env/scheduler.h"
 #include "protocol/handshake.h"
@@ -46,7 +47,9 @@ struct Follow {
   bool is_log_full = false;  // See LocalCopy.
   // The follower counts in elections, also while it receives a copy and so acknowledges no record.
   bool is_voter = false;
-  MINITX_FIELDS(last_position, persisted_position, incarnation, needs_copy, is_log_full, is_voter)
+  Generation generation = 0;
+  MINITX_FIELDS(last_position, persisted_position, incarnation, needs_copy, is_log_full, is_voter,
+                generation)
 };
 
 struct BeginCopy {

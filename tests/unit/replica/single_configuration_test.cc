@@ -296,6 +296,17 @@ TEST_F(RebuiltHostTest, FormerMachineDoesNotVoteUnderAnEmptiedManager) {
   expect_no_election_by_former_machine(rebuilt);
 }
 
+// Its successor would otherwise vote without the update.
+SAFETY_RULE_TEST_F(RebuiltHostTest, PrimaryDoesNotCountTheFormerMachineAgain,
+                   SafetyRule::kReplicaGenerations) {
+  const TestMachine& rebuilt = rebuild_host();
+  world_.get_network().heal_partitions();
+  get_manager().kill();
+  partition_machines({&get_replica(0)}, {&get_replica(1), &rebuilt});
+  target_ = get_replica(2).address;
+  EXPECT_FALSE(execute(Minitransaction().add(0, 0, 1)).committed);
+}
+
 TEST_F(RebuiltHostTest, FormerMachineDoesNotDisplaceItsSuccessor) {
   const TestMachine& rebuilt = rebuild_host();
   world_.get_network().heal_partitions();
