@@ -177,19 +177,19 @@ def test_emptied_manager_does_not_join_two_backups(start_cluster, allocate_clust
     restore_cluster(source, cluster, "--replicas", 1)
     cluster.start()
     cluster.stop()
-    source.run("write", 1, 0, "new")
+    source.run("write", 0, 0, "new")
     source.run("backup", "--output", source.directory / "later")
-    for name in ["manager-0", "node-1-0"]:
+    for name in ["manager-0", "node-0-0"]:
         shutil.rmtree(cluster.directory / name)
-    cluster.run("restore", "--from", source.directory / "later", "--node", 1)
+    cluster.run("restore", "--from", source.directory / "later", "--node", 0)
     # A replica that has replaced a restored one has no such file.
-    for path in cluster.directory.glob("node-0-0/restore-source*"):
+    for path in cluster.directory.glob("node-1-0/restore-source*"):
         path.unlink()
     cluster.start("--manager", 0)
-    cluster.run("up", "--node", 1, "--timeout", "1s", check=False)
-    wait_until(lambda: cluster.get_status()["failure_epoch"], "the registration of node 1")
+    cluster.run("up", "--node", 0, "--timeout", "1s", check=False)
+    wait_until(lambda: cluster.get_status()["failure_epoch"], "the registration of node 0")
     cluster.run("up", "--timeout", "1s", check=False)
-    log_file = cluster.directory / "node-0-0.log"
+    log_file = cluster.directory / "node-1-0.log"
     wait_until(lambda: "restored from another backup" in log_file.read_text(), "the refusal", 30)
 
 
