@@ -155,13 +155,8 @@ Task<> check_node_is_erasable(Channel& channel, NodeId node_id, uint64_t first_i
                        node_id, *offset);
 }
 
-// Returns whether a header can be that of a group in use. Format version 1 has only bitmaps there.
-bool may_be_used_header(ByteView header) {
-  const size_t first_position = header.find_first_not_of('\0');
-  return first_position != ByteView::npos && first_position >= kFirstBitmapOffset;
-}
-
-// Appends the node's groups that a file system without a table may use.
+// Appends the node's groups whose headers have a nonzero byte in their bitmaps. Other applications
+// can have written before those.
 Task<> list_candidate_groups(Channel& channel, NodeId node_id, std::vector<Address>& groups) {
   const std::vector<DataRange> ranges =
       co_await list_group_data(channel, node_id, 0, channel.make_deadline());
@@ -169,7 +164,7 @@ Task<> list_candidate_groups(Channel& channel, NodeId node_id, std::vector<Addre
     if (range.offset % kGroupBytes != 0) continue;
     const Address group = make_address(node_id, range.offset);
     const Bytes header = co_await channel.read(group, kGroupHeaderBytes, channel.make_deadline());
-    if (group == kSuperblockAddress || may_be_used_header(header)) groups.push_back(group);
+    if (header.find_first_not_of('\0', kFirstBitmapOffset) != Bytes::npos) groups.push_back(group);
   }
   co_return kDone;
 }
@@ -186,14 +181,16 @@ Task<GroupCounts> count_used_groups(Channel& channel) {
   const auto superblock = parse_bytes<Superblock>(bytes);
   GroupCounts counts;
   counts.owned[0] = 1;
-  if (superblock.version == 1) {
-    const Geometry geometry(superblock.inodes_per_group);
-    co_await count_referenced_groups(channel, geometry, groups, counts.owned);
-    co_return counts;
+  const Geometry geometry(superblock.inodes_per_group);
+  co_await count_referenced_groups(channel, geometry, groups, counts.owned);
+  if (superblock.version == 1) co_return counts;
+  // A later version lacks a table only after damage, and has further kinds of reference.
+  for (const Address group : groups) {
+    const Bytes start = co_await channel.read(group, kFirstBitmapOffset, channel.make_deadline());
+    if (start.find_first_not_of('\0') != Bytes::npos) continue;
+    uint64_t& count = counts.owned[get_node_id(group)];
+    count = std::max(count, get_offset(group) / kGroupBytes);
   }
-  // A later version lacks a table only after damage.
-  for (const Address group : groups)
-    counts.owned[get_node_id(group)] = get_offset(group) / kGroupBytes;
   co_return counts;
 }
 
