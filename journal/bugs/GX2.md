@@ -10,4 +10,4 @@
 
 **Cost.** An address from an unfinished `replace`, or a mistyped one in `--without`, makes the salvage need `--accept-data-loss`. The report names it. If no input names the successor, the replacement stays undetectable.
 
-**Test.** `SalvagePlanTest.OutdatedMembershipProvesNothing`.
+**Test.** `SalvagePlanTest.OutdatedMembershipProvesNothing`. `test_replaced_replica_with_its_own_cluster_file_is_not_lossless` expects the failure of the undetectable case.

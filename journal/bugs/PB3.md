@@ -10,4 +10,4 @@
 
 **Cost.** The cut precedes the copy of the remaining log, so a slow backup is older when it ends.
 
-**Test.** `BackupTest.EndsAlthoughTheLogGrowsFasterThanTheCopy`.
+**Test.** `BackupTest.TakesItsCutAlthoughTheLogGrowsFasterThanTheCopy`.

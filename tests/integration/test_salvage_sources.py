@@ -5,6 +5,7 @@ import shutil
 import time
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from salvaged_clusters import list_data_directories, list_incomplete_nodes, start_from_backup
@@ -126,3 +127,18 @@ def test_node_of_a_later_backup_is_refused(start_cluster):
     (cluster.directory / "new" / "node-1").rename(cluster.directory / "old" / "node-1")
     result = run_minitx("salvage", "--from", cluster.directory / "old", "--dry-run", check=False)
     assert result.returncode == 1 and "does not match backup.json" in result.stderr
+
+
+def test_replaced_replica_with_its_own_cluster_file_is_not_lossless(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=2)
+    old_file_text = cluster.cluster_file.read_text()
+    cluster.stop("--kill", "--node", 0, "--replica", 1)
+    cluster.run("replace", "--node", 0, "--replica", 1, "--with", "127.0.0.1")
+    cluster.run("write", 0, 0, "new", "--timeout", "60s")
+    cluster.stop("--kill")
+    for directory in list_data_directories(cluster):
+        shutil.rmtree(directory)
+    cluster.cluster_file.write_text(old_file_text)
+    report = cluster.run_json("salvage", "--dry-run")
+    with expect_known_bug("GX2"):
+        assert not report["is_lossless"]

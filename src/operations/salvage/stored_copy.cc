@@ -1,5 +1,7 @@
 #include "salvage/stored_copy.h"
 
+#include <xxhash.h>
+
 #include "base/errors.h"
 #include "storage/checksum.h"
 
@@ -39,6 +41,7 @@ StatusOr<StoredCopy> StoredCopy::open(Disk& disk, ClusterId cluster_id, NodeId n
   copy.log_damage_ = damage;
   MINITX_RETURN_IF_ERROR(copy.read_journal());
   copy.persisted_lsn_ = std::max(persisted_lsn, copy.manifest_.persisted_lsn);
+  MINITX_RETURN_IF_ERROR(copy.hash_history());
   if (disk.has_file(kExtentFileName)) {
     MINITX_ASSIGN_OR_RETURN(copy.extent_file_, open_extent_file(disk));
   }
@@ -58,8 +61,17 @@ Status StoredCopy::read_journal() {
   });
 }
 
+// The snapshot has the terms and the digest of the records before the checkpoint.
+Status StoredCopy::hash_history() {
+  history_hash_ = compute_checksum(manifest_.snapshot);
+  return replay_records(get_last_lsn(), [this](Lsn, ByteView payload) {
+    history_hash_ = XXH3_64bits_withSeed(payload.data(), payload.size(), history_hash_);
+    return Status();
+  });
+}
+
 uint64_t StoredCopy::compute_fingerprint() const {
-  return compute_checksum(encode(manifest_.anchor.log_id, get_ballot_ends())) | 1;
+  return compute_checksum(encode(manifest_.anchor.log_id, get_ballot_ends(), history_hash_)) | 1;
 }
 
 Status StoredCopy::check_fingerprint(uint64_t expected_fingerprint) const {

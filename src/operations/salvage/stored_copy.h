@@ -43,6 +43,7 @@ class StoredCopy {
       : disk_(&disk), manifest_(std::move(manifest)), scan_(std::move(scan)) {}
 
   Status read_journal();
+  Status hash_history();
   Status read_extent(const Extent& extent, AlignedBuffer& buffer) const;
 
   Disk* disk_;
@@ -51,6 +52,8 @@ class StoredCopy {
   Bytes journaled_tail_;  // See read_journaled_tail.
   Status log_damage_;
   Lsn persisted_lsn_ = 0;
+  // Distinguishes two histories with equal LSNs.
+  uint64_t history_hash_ = 0;
   std::unique_ptr<File> extent_file_;
 };
 

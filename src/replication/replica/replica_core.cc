@@ -9,6 +9,7 @@
 #include "control/administration_messages.h"
 #include "control/quorum.h"
 #include "protocol/node_links.h"
+#include "protocol/restore_marker.h"
 #include "replica/directory_release.h"
 
 namespace minitx {
@@ -176,15 +177,21 @@ bool ReplicaCore::should_relay_peer(const Hello& hello, const FailureEntry& entr
          hello.failure_log.epoch >= failure_log_.get_entry_epoch(entry);
 }
 
+bool ReplicaCore::lacks_restore_marker() const {
+  return membership_file_.get_backup_id() != 0 &&
+         list_backup_ids(config_.cluster_id, failure_log_.get_entries_after(0)).empty();
+}
+
 void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   if (hello.purpose == ConnectionPurpose::kSubscriber) {
-    send_failure_entries(*connection, failure_log_, hello.failure_log);
+    if (!lacks_restore_marker()) send_failure_entries(*connection, failure_log_, hello.failure_log);
     if (hello.sender_id < membership_.version) {
       send_message(*connection, membership_);
     }
     return send_message(*connection, ManagerAddresses{manager_.get_addresses()});
   }
   if (hello.purpose == ConnectionPurpose::kWitness) {
+    if (lacks_restore_marker()) return;
     return proof_relay_.accept_connection(std::move(connection), hello);
   }
   if (const FailureEntry* entry = failure_log_.find_latest_entry(hello.node_id);
@@ -210,7 +217,7 @@ void ReplicaCore::accept_connection(std::unique_ptr<Connection> connection, cons
   if (participant_) check_witness(hello);
   if (participant_) return participant_->accept_connection(std::move(connection), hello);
   merge_logged_failures();
-  send_failure_entries(*connection, failure_log_, hello.failure_log);
+  if (!lacks_restore_marker()) send_failure_entries(*connection, failure_log_, hello.failure_log);
   send_refusal(*connection,
                make_error(StatusCode::kUnavailable,
                           "the replica is not the serving primary: node_id={} address={}", node_id_,

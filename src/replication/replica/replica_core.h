@@ -47,6 +47,9 @@ class ReplicaCore final : private LocalCopy::Observer,
   // Connections, in replica_core.cc.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   bool should_relay_peer(const Hello& hello, const FailureEntry& entry);
+  // The failure log of such a replica is the backup's, which a client from before a repeated
+  // restore would take for a revert of its own history.
+  bool lacks_restore_marker() const;
   // Compares the log with what the sender has seen of it.
   void check_witness(const Hello& hello);
   void accept_primary(std::unique_ptr<Connection> connection, const Hello& hello);

@@ -197,16 +197,16 @@ TEST_F(BackupTest, RestartsACopyWhoseLsnsAnotherHistoryHasReused) {
   EXPECT_EQ(read_first_copy(30), Bytes(30, 'b'));
 }
 
-TEST_F(BackupTest, EndsAlthoughTheLogGrowsFasterThanTheCopy) {
+TEST_F(BackupTest, TakesItsCutAlthoughTheLogGrowsFasterThanTheCopy) {
   start_cluster(1);
-  const Minitransaction update = Minitransaction().write(0, 0, Bytes(4096, 'x'));
-  for (int index = 0; index < 2; ++index) ASSERT_TRUE(execute(update).committed);
-  start_backup({.max_bytes_per_second = 16 << 10});
-  // The updates write twice as many bytes per second.
-  for (int index = 0; !result_; ++index) {
+  write_bulk_data();
+  start_backup({.max_bytes_per_second = 512 << 10});
+  // The updates write up to four times as many bytes per second.
+  for (int index = 0; marker_callback_ == nullptr; ++index) {
     ASSERT_LT(index, 1000);
-    ASSERT_TRUE(execute(update).committed);
-    world_.run_for(125ms);
+    const Bytes data(64 << 10, static_cast<char>(index));
+    ASSERT_TRUE(execute(Minitransaction().write(0, 0, data)).committed);
+    world_.run_for(31ms);
   }
   expect_successful_backup();
 }
