@@ -85,6 +85,11 @@ void WitnessLink::send_heartbeat(Duration timeout) {
 
 bool WitnessLink::handle_message(const WitnessHeartbeat& /*heartbeat*/) {
   failure_count_ = timeout_count_ = 0;
+  // This replica may be the only reachable server, and its restart waits for only one attempt. It
+  // therefore gets every other attempt, like a standby.
+  if (!is_standby_attempt_ && standby_address_.empty()) {
+    standby_address_ = select_replica(membership_, replica_cursor_).address;
+  }
   timer_.start_after(kWitnessHeartbeatInterval, [this] { send_heartbeat(kMaxAnswerTimeout); });
   has_answer_ = true;
   observer_.claim_data_losses();

@@ -142,6 +142,42 @@ SAFETY_RULE_TEST_F(ClientWitnessTest, RestartWaitsForTheAttemptOfAWitnessLink,
   EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
 }
 
+// The client reaches only the sole replica of node 0, and eight other servers are silent.
+class SilentServersTest : public ClientWitnessTest {
+ protected:
+  // Returns the disk of node 0 from before an update.
+  SimulatedDisk::Snapshot update_beside_silent_servers() {
+    constexpr NodeId kNodeCount = 8;
+    start_cluster(1, kNodeCount);
+    read_counter();
+    for (const TestMachine& machine : machines_) {
+      if (machine.node_id == 0) continue;
+      world_.get_network().partition_hosts(client_process_.get_host_name(), machine.address);
+    }
+    world_.run_for(40s);
+    SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+    increment_counter();
+    return old_disk;
+  }
+};
+
+TEST_F(SilentServersTest, ClientReturnsToARestartedReplicaBeforeThePoll) {
+  const SimulatedDisk::Snapshot old_disk = update_beside_silent_servers();
+  get_replica(0).kill();
+  world_.run_for(4s);
+  restart_on_snapshot(get_replica(0), old_disk);
+  EXPECT_FALSE(can_new_client_read());
+}
+
+TEST_F(SilentServersTest, ClientReturnsBeforeThePollAfterAPowerLoss) {
+  const SimulatedDisk::Snapshot old_disk = update_beside_silent_servers();
+  get_replica(0).lose_power();
+  world_.run_for(6s);
+  restart_on_snapshot(get_replica(0), old_disk);
+  const bool has_read_old_bytes = can_new_client_read();
+  EXPECT_KNOWN_BUG("WIT7", EXPECT_FALSE(has_read_old_bytes));
+}
+
 // The parameters are the milliseconds for which the client is idle, and the servers have no power.
 class ClientWitnessPowerLossTest : public ClientWitnessTest,
                                    public testing::WithParamInterface<std::tuple<int, int>> {};
