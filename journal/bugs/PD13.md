@@ -6,7 +6,7 @@
 
 **Cause.** A replica's identity was its address.
 
-**Fix.** The managers issue and store a generation for each process. They admit only the latest, and a primary accepts no earlier one than it has seen. A replica without a record votes only once the remaining replicas know its generation.
+**Fix.** The managers issue and store a generation for each process. They admit only the latest, and a primary accepts no earlier one than it has seen. A replica without a record votes only once the remaining replicas know its generation. A voter with a generation that a quorum has not known counts as restarted, since that quorum may have counted its predecessor.
 
 **Rejected.** Ending the earlier process. A delayed registration of a dead process could then end its live successor.
 

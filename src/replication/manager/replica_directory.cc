@@ -345,9 +345,17 @@ void ReplicaDirectory::schedule_admission(SessionId id) {
         std::ranges::find(replicas, session.registration->address, &ReplicaConfig::address) -
         replicas.begin();
     if (index < replicas.size()) {
+      // A quorum that has not known this voter may have counted an earlier process in its place.
+      const bool is_unknown_voter =
+          is_voter(session.report->status) && node_id < supervisors_.size() &&
+          supervisors_[node_id].is_state_confirmed() &&
+          get_generation(node_id, index, keeper_) != 0 &&
+          session.report->generation > get_generation(node_id, index, keeper_);
       close_superseded_sessions(id, *session.report);
-      session.generation = assign_generation(node_id, index, *session.report,
-                                             is_attached(node_id, index), scheduler_, keeper_);
+      session.generation =
+          is_unknown_voter ? 0
+                           : assign_generation(node_id, index, *session.report,
+                                               is_attached(node_id, index), scheduler_, keeper_);
     }
   }
   // A deposed leader must not give a restarted replica an old ballot (S14).
@@ -398,10 +406,7 @@ void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
   Session& session = sessions_.at(id);
   const std::pair key(session.hello.node_id, replica_index);
   if (is_superseded(session, replica_index)) {
-    if (session.report->generation != 0 &&
-        session.report->generation < get_generation(key.first, replica_index, keeper_)) {
-      session.channel.send(Superseded{});
-    }
+    if (session.report->generation != 0) session.channel.send(Superseded{});
     return close_session(id);
   }
   if (const auto found = attached_sessions_.find(key); found != attached_sessions_.end()) {

@@ -4,6 +4,7 @@
 #include "control/former_addresses.h"
 #include "control/replacement_rule.h"
 #include "replica/membership_file.h"
+#include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -104,6 +105,35 @@ SAFETY_RULE_TEST_F(SingleConfigurationTest, UnsyncedReplacementEvictsNoCurrentCo
                 .replicas[2]
                 .address,
             get_replica(2).address);
+}
+
+TEST_F(SingleConfigurationTest, RestartedManagerEvictsNoCurrentCopy) {
+  replace_in_partition();
+  for (TestMachine* machine : {&get_manager(), &get_replica(0)}) machine->kill();
+  TestMachine& manager = move_manager({&get_replica(1), &get_replica(2)});
+  start_machine(manager);
+  replace_client();
+  increment_counter();
+  for (TestMachine* machine : {&manager, &get_replica(1)}) machine->kill();
+  world_.get_network().heal_partitions();
+  for (TestMachine* machine : {&manager, &get_replica(0)}) start_machine(*machine);
+  world_.run_for(10s);
+  ASSERT_TRUE(manager.manager->is_leader());
+  EXPECT_KNOWN_BUG("GX8",
+                   EXPECT_EQ(get_node_status().config.replicas[2].address, get_replica(2).address));
+}
+
+TEST_F(SingleConfigurationTest, ManagerLeadsAfterAMoveThatOneOfTwoReplicasHasStored) {
+  start_cluster(2);
+  increment_counter();
+  const ClusterConfig old_config = config_;
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) machine->kill();
+  move_manager({&get_replica(0)});
+  // The failed command has not written its file.
+  config_ = old_config;
+  start_machine(get_manager());
+  world_.run_for(10s);
+  EXPECT_KNOWN_BUG("GX9", EXPECT_EQ(get_manager().fatal_error.message(), ""));
 }
 
 TEST_F(SingleConfigurationTest, UndecidedReplacementIsWithdrawnIfTheOldReplicaRuns) {
@@ -305,6 +335,29 @@ SAFETY_RULE_TEST_F(RebuiltHostTest, PrimaryDoesNotCountTheFormerMachineAgain,
   partition_machines({&get_replica(0)}, {&get_replica(1), &rebuilt});
   target_ = get_replica(2).address;
   EXPECT_FALSE(execute(Minitransaction().add(0, 0, 1)).committed);
+}
+
+// Only the memory of replicas 0 and 1 and the manager's state have the successor's generation.
+TEST_F(RebuiltHostTest, SuccessorDoesNotVoteAfterTheFormerMachineHasCounted) {
+  const TestMachine& rebuilt = rebuild_host();
+  world_.get_network().heal_partitions();
+  isolate_machine(rebuilt);
+  target_ = get_replica(2).address;
+  for (const size_t index : {0, 1}) get_replica(index).kill();
+  restart_on_snapshot(get_manager(), {});
+  for (const size_t index : {0, 1}) start_machine(get_replica(index));
+  wait_until_healthy();
+  // The update is on the primary and on the former machine.
+  TestMachine& lagging = get_replica(get_replica(1).get_status().is_serving ? 0 : 1);
+  isolate_machine(lagging);
+  increment_counter();
+  for (const size_t index : {0, 1, 2}) {
+    if (&get_replica(index) != &lagging) get_replica(index).kill();
+  }
+  replace_client();
+  world_.get_network().heal_partitions();
+  world_.run_for(15s);
+  EXPECT_FALSE(is_voter(rebuilt.get_status()));
 }
 
 TEST_F(RebuiltHostTest, FormerMachineDoesNotDisplaceItsSuccessor) {
