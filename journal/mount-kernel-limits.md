@@ -102,4 +102,5 @@ Write-only descriptors are now polled too, so the old size is at most 10 s old.
 ### TRUNC1
 
 After a failed asynchronous write, the kernel truncates the file to its own size, also if the write sent no request. That request equals an `ftruncate`.
-The resulting `EINTR` is not forced, except in a race: an `ftruncate` first sends `FUSE_GETXATTR`, during which the mount could correct the size. That is not built, because it would add a read to each truncation and `chown`.
+The resulting `EINTR` is not forced, except in a race: an `ftruncate` first sends `FUSE_GETXATTR`, during which the mount could correct the size. An attempt did so, and at least 10 of 20 such calls then succeeded at once, against none.
+It is not kept: with it, `test_sendfile_ends_at_the_size_after_an_append_races_a_truncation` failed in 7 of 96 runs, and without it in none of 64. Probably the slower truncation exposes POLL1 more often.

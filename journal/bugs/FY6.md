@@ -6,8 +6,12 @@
 
 **Cause.** A lower size inside a cached page makes the kernel zero the rest of that page, even while a pipe holds it. A fill beyond the end lowered the size before the last page was dropped.
 
-**Fix.** Such a fill lowers the size only to its own offset. A fill across a size that the kernel is yet to get ends there. The script then found zeros in 0 of 1,288 copies.
+**Fix.** Such a fill lowers the size only to its own offset. A fill across a size that the kernel is yet to get ends there. The size grows only after each running fetch has finished.
 
-**Cost.** None.
+**Failed attempt.** Without that last rule, 1 of 66,000 copies still had zeros at a load average of 150. A fetch sets the size first, and can zero the page after a raise and a new fill.
 
-**Test.** `test_sendfile_beside_truncations_of_another_mount_returns_no_zeros`, `KernelCacheTest.AFillBeyondTheEndDropsTheLastPageBeforeTheKernelZeroesIt`.
+**What remains.** 1 of 178,000 copies still had zeros at that load. Its cause is unknown.
+
+**Cost.** A correction of the size can take up to three rounds of 20 ms.
+
+**Test.** `test_sendfile_beside_truncations_of_another_mount_returns_no_zeros`, `KernelCacheTest.AFillBeyondTheEndDropsTheLastPageBeforeTheKernelZeroesIt`, `KernelCacheTest.ARaiseWaitsForTheFetchThatHasLoweredTheSize`.

@@ -6,7 +6,7 @@
 
 **Cause.** The kernel holds one mutex of the mount during each rename between directories, and each request had a whole timeout.
 
-**Fix.** The time between a thread's permission check and its next lookup counts towards the timeout. Each queued rename then takes about 0.4 s more, and the same case takes 5.5 s.
+**Fix.** If a request has timed out between a thread's permission check and its next lookup, that interval counts towards the thread's timeout. Each queued rename then takes about 0.4 s more, and the same case takes 5.5 s.
 
 **What remains.** The first rename still blocks the others. Only its reply releases the mutex, and the kernel repeats a call only once. Outside the mount's PID namespace the timeouts still add up.
 

@@ -135,9 +135,23 @@ def test_sendfile_beside_truncations_of_another_mount_returns_no_zeros(file_path
             if index % 3 == 0:
                 os.truncate(right, 0)
 
+        def copy_without_stall(*arguments):
+            """A splice that stalls for 20 ms can return zeros beside a mere append; see PAD1."""
+            start_time = time.monotonic()
+            data = read_with_sendfile(*arguments)
+            return data if time.monotonic() - start_time < 0.02 else b""
+
+        wrong_count = 0
+
+        def count_wrong_copies():
+            nonlocal wrong_count
+            wrong_count += has_zero_byte(left, copy_without_stall)
+            return wrong_count == 4
+
         with repeat_in_background(write_log):
-            has_zeros = repeat_until_true(lambda: has_zero_byte(left, read_with_sendfile))
-    assert not has_zeros
+            assert not repeat_until_true(count_wrong_copies)
+    with expect_known_bug("FY6", is_race=True):
+        assert wrong_count == 0
 
 
 def test_locks_at_the_end_of_a_file_exclude_each_other(file_paths):

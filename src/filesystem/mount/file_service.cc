@@ -160,16 +160,16 @@ Task<fs::WriteResult> FileService::store_bytes(Request& request, HandleId handle
                                                bool may_continue_call) {
   const fs::InodeId inode = handles_.at(handle_id).node->get_inode_id();
   co_await context_.requests.begin_update(request, inode);
-  if (const uint64_t repeated_id = unreported_writes_.find_repeated_write(inode, data);
-      repeated_id != 0) {
-    if (!may_continue_call && !request.has_reply()) unreported_writes_.remove_write(repeated_id);
+  const UnreportedWrites::Writer writer = {handle_id, request.get_caller().thread_id};
+  if (unreported_writes_.refuse_repetition(inode, writer, data,
+                                           !may_continue_call && !request.has_reply())) {
     co_return make_unreported_write_error(inode);
   }
   const auto record_id = std::make_shared<uint64_t>(0);
   if (may_continue_call) {
     request.set_failure_handler(
         [=, this, prefix = data.substr(0, UnreportedWrites::kMinSplitBytes)] {
-          *record_id = unreported_writes_.add_write(inode, handle_id, prefix);
+          *record_id = unreported_writes_.add_write(inode, writer, prefix);
         });
   }
   const fs::UpdateOptions options = make_content_update_options(request.get_caller());

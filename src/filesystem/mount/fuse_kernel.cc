@@ -157,6 +157,8 @@ Task<> FuseKernel::correct_pages(NodeLocation location, Job job, std::shared_ptr
 }
 
 Task<> FuseKernel::invalidate_pages(NodeLocation location) {
+  // The caller can hold an inode lock that the holder of the root directory's lock awaits.
+  location.may_use_alias = false;
   const FuseNodeId id = location.id;
   const Job job = [this, location](JobState& state) {
     return run_on_node(location_, location, [&](int descriptor) {
@@ -174,6 +176,7 @@ Task<> FuseKernel::invalidate_pages(NodeLocation location) {
 }
 
 Task<> FuseKernel::raise_size(NodeLocation location, uint64_t size) {
+  location.may_use_alias = false;  // As in invalidate_pages.
   const FuseNodeId id = location.id;
   const Job job = [this, location](JobState& state) {
     return run_on_node(location_, location, [&](int descriptor) {

@@ -76,7 +76,7 @@ FileDescriptor open_node(const MountLocation& mount, const NodeLocation& node) {
   if (file.is_open() || errno == ESTALE) return file;
   file = FileDescriptor(openat(root.get(), node.path.c_str(), O_PATH | O_NOFOLLOW));
   if (refers_to_node(file, mount.device_number, node.id)) return file;
-  if (node.is_regular_file) file = open_alias(root, node.id);
+  if (node.may_use_alias) file = open_alias(root, node.id);
   return refers_to_node(file, mount.device_number, node.id) ? std::move(file) : FileDescriptor();
 }
 

@@ -23,7 +23,9 @@ class HelperService {
     // fills.
     if (node && node->is_regular_file()) context_.kernel.expire_attributes(node->id);
     if (!node) {
-      const bool is_probe = name.name.size() > fs::kMaxNameBytes;
+      // Only ENOENT makes each kernel drop the dentry of a used alias.
+      const bool is_probe =
+          name.name.size() > fs::kMaxNameBytes && !NodeAlias::parse_name(name.name);
       request.send_reply(StatusReply{is_probe ? kProbeErrorNumber : ENOENT});
     } else if (request.send_reply(EntryReply{node->id, {node->kernel.attributes}})) {
       ++node->lookup_count;

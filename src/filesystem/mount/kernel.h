@@ -94,7 +94,8 @@ struct NodeLocation {
   FuseNodeId id = 0;
   // Relative to the mount point. It is empty if the node or an ancestor has lost its name.
   std::string path;
-  bool is_regular_file = false;
+  // A helper that finds no path may use a NodeAlias, which waits for the root directory's lock.
+  bool may_use_alias = false;
   // The node is open, so a page can be locked by a fill that awaits its reply. posix_fadvise starts
   // fills also through a write-only descriptor.
   bool has_readers = false;

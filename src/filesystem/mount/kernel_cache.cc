@@ -1,5 +1,7 @@
 #include "mount/kernel_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <set>
 
 #include "mount/permissions.h"
@@ -9,6 +11,8 @@ namespace {
 
 constexpr Duration kReloadTimeout = std::chrono::milliseconds(100);
 constexpr Duration kForcedReplyTimeout = std::chrono::seconds(1);
+constexpr Duration kFetchTimeout = std::chrono::milliseconds(250);
+constexpr uint32_t kMaxCutRoundCount = 3;
 constexpr Duration kFillRetryDelay = std::chrono::milliseconds(10);
 
 // Returns whether the kernel can still change the node's attributes because of an earlier update.
@@ -164,7 +168,9 @@ Task<> KernelCache::publish_attributes(NodePointer node, fs::Attributes current,
 Task<fs::Attributes> KernelCache::drop_stale_pages(NodePointer node, fs::Attributes current,
                                                    uint64_t end_offset) {
   KernelInode& kernel = node->kernel;
-  while (true) {
+  const std::function<bool()> has_no_fetch = [&] { return kernel.fetch_count == 0; };
+  const absl::Cleanup resume_cuts = [&] { kernel.is_publication_overdue = false; };
+  for (uint32_t round_count = 1;; ++round_count) {
     const bool exposes_padding =
         kernel.padding_offset < std::max(current.size, std::exchange(end_offset, 0));
     if (exposes_padding) kernel.padding_offset = KernelInode::kNoOffset;
@@ -175,10 +181,16 @@ Task<fs::Attributes> KernelCache::drop_stale_pages(NodePointer node, fs::Attribu
     if (exposes_padding && node->readable_handle_count > 0) {
       co_await context_.clock.sleep_for(kPaddingGracePeriod);
     }
+    // A fetch lowers the size first and zeroes the last page later, when it could have new bytes.
+    if (current.size > kernel.attributes.size && node->readable_handle_count > 0) {
+      co_await context_.clock.wait_until(has_no_fetch, kFetchTimeout);
+    }
+    kernel.is_publication_overdue = round_count >= kMaxCutRoundCount;
     // A fill can have seen a truncation meanwhile, or have cached bytes that `current` would zero.
     const uint64_t newest_size = node->inode->attributes.size;
     if (newest_size < current.size ||
-        (newest_size > current.size && current.size < kernel.max_size && kernel.page_version)) {
+        (newest_size > current.size && current.size < kernel.max_size && kernel.page_version &&
+         !kernel.is_publication_overdue)) {
       current = node->inode->attributes;
     } else if (kernel.padding_offset >= current.size) {
       co_return current;
@@ -217,6 +229,13 @@ Task<> KernelCache::reload_attributes(NodePointer node) {
   co_return kDone;
 }
 
+Task<bool> KernelCache::run_fetch(NodePointer node, NodeLocation location) {
+  ++node->kernel.fetch_count;
+  const bool is_fetched = co_await context_.kernel.fetch_attributes(location);
+  --node->kernel.fetch_count;
+  co_return is_fetched;
+}
+
 Task<bool> KernelCache::fetch_attributes(NodePointer node, const Request* lock_holder) {
   KernelInode& kernel = node->kernel;
   if (!kernel.is_outdated()) co_return true;
@@ -225,7 +244,7 @@ Task<bool> KernelCache::fetch_attributes(NodePointer node, const Request* lock_h
   NodeLocation location = context_.nodes.get_location(*node);
   // A helper that uses the path would wait for that lookup, which waits for this task.
   if (node->renaming_lookup_count > 0) location.path.clear();
-  const bool is_fetched = co_await context_.kernel.fetch_attributes(location);
+  const bool is_fetched = co_await run_fetch(node, location);
   if (!is_fetched || (lock_holder != nullptr && lock_holder->has_reply())) {
     if (node->is_regular_file()) kernel.mark_outdated();
     co_return false;
@@ -280,7 +299,7 @@ Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) 
   const auto results = std::make_shared<std::multiset<bool>>();
   for (size_t index = 0; index < kFetchCount; ++index) {
     fs::start_task(
-        context_.kernel.fetch_attributes(context_.nodes.get_location(*node)),
+        run_fetch(node, context_.nodes.get_location(*node)),
         [results](const fs::Result<bool>& result) { results->insert(result.ok() && *result); });
   }
   const std::function<bool()> is_decided = [&] {
@@ -298,7 +317,8 @@ std::optional<uint64_t> KernelCache::find_fill_limit(const KernelInode& kernel,
                                                      const fs::ReadResult& result, uint64_t offset,
                                                      size_t length) {
   const uint64_t pending_size = kernel.attributes.size;
-  if (pending_size < kernel.get_size_limit() && offset < pending_size &&
+  if (!kernel.is_publication_overdue &&
+      (pending_size < kernel.get_size_limit() || kernel.fetch_count > 0) && offset < pending_size &&
       pending_size < offset + result.data.size()) {
     return pending_size;
   }

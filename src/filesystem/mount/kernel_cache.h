@@ -71,6 +71,7 @@ class KernelCache {
   // Precondition: no reply to an update can be
   // pending, because `lock_holder` has that lock or because the node has no writer.
   Task<bool> fetch_attributes(NodePointer node, const Request* lock_holder);
+  Task<bool> run_fetch(NodePointer node, NodeLocation location);
   // Like fetch_attributes, but returns whether the kernel has the right size, whatever its
   // permissions.
   Task<bool> correct_under_lock(const Request& lock_holder, NodePointer node);

@@ -106,6 +106,11 @@ struct KernelInode {
   // The values of `applied_reply_count` at which needs_reload and is_outdated become false.
   uint64_t requested_reply_count = 0;
   uint64_t correcting_reply_count = 0;
+  // The running calls of Kernel::fetch_attributes.
+  uint32_t fetch_count = 0;
+  // Fills have made KernelCache::drop_stale_pages repeat several times, and would go on doing so if
+  // they ended at the size of `attributes`. The first of them has given the kernel that size.
+  bool is_publication_overdue = false;
   // The kernel may not have the size of `attributes` yet.
   bool is_being_raised = false;
   bool has_unexpired_attributes = false;

@@ -40,7 +40,7 @@ std::vector<NodePointer> NodeTable::list_path_nodes(const Node& node) const {
 
 NodeLocation NodeTable::get_location(const Node& node) const {
   NodeLocation location = {.id = node.id,
-                           .is_regular_file = node.is_regular_file(),
+                           .may_use_alias = node.is_regular_file() && node.kernel.is_outdated(),
                            .has_readers = node.handle_count > 0};
   const std::vector<NodePointer> path = list_path_nodes(node);
   if (node.id == kRootNodeId || !path.empty()) location.path = ".";

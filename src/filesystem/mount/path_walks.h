@@ -48,14 +48,22 @@ class PathWalks {
   }
 
   // Call at FUSE_LOOKUP. If the call has waited for a lock of the kernel, behind another call that
-  // waited for a node, that counts towards its timeout. Otherwise such waits would add up.
-  void record_lookup(const Caller& caller) {
+  // has timed out, that counts towards its timeout. Otherwise such waits would add up.
+  void record_lookup(const Caller& caller, const Name& name) {
     const auto entry = walks_.find(caller.thread_id);
     if (entry == walks_.end()) return;
     const Clock::Time now = context_.clock.get_time();
-    const Duration duration =
-        now - std::exchange(entry->second.check_time, std::nullopt).value_or(now);
-    if (duration >= kMinLockWait) record_wait(caller, duration);
+    Walk& walk = entry->second;
+    if (walk.check_time) {
+      walk.first_name = name;
+      walk.is_rename = false;
+    }
+    walk.is_rename |= name != walk.first_name;
+    const Clock::Time check_time = std::exchange(walk.check_time, std::nullopt).value_or(now);
+    if (now - check_time >= kMinLockWait &&
+        context_.requests.get_last_timeout_time() > check_time) {
+      record_wait(caller, now - check_time);
+    }
   }
   // Call when the caller's system call goes on after it has waited for `duration` in all.
   void record_wait(const Caller& caller, Duration duration) {
@@ -64,7 +72,14 @@ class PathWalks {
     walk.wait_duration = duration;
     walk.wait_end_time = walk.use_time = context_.clock.get_time();
   }
-  // Call at each request that a rename can send.
+  // Call at FUSE_GETATTR of a directory, which starts the thread's next call unless it is in a
+  // rename.
+  void limit_check_timeout(Request& request) {
+    const auto entry = walks_.find(request.get_caller().thread_id);
+    if (entry != walks_.end() && !entry->second.is_rename) entry->second.wait_duration = {};
+    limit_timeout(request);
+  }
+  // Call at FUSE_LOOKUP and FUSE_RENAME.
   void limit_timeout(Request& request, Duration min_timeout = kMinReadTimeout) const {
     const auto entry = walks_.find(request.get_caller().thread_id);
     if (entry == walks_.end()) return;
@@ -98,6 +113,9 @@ class PathWalks {
     // The time of record_directory_check, until the next lookup.
     std::optional<Clock::Time> check_time;
     absl::InlinedVector<FuseNodeId, 2> found_node_ids;
+    // The first lookup after that check, and whether one of another name has followed it directly.
+    Name first_name;
+    bool is_rename = false;
     // The last record_wait.
     Clock::Time wait_end_time;
     Duration wait_duration = {};

@@ -35,6 +35,7 @@ void Request::send_error(int error_number) {
 
 void RequestTable::finish_request(std::list<Request>::iterator request, const fs::Error& error) {
   int error_number = error.number;
+  if (is_outage(error) && !request->has_reply()) last_timeout_time_ = clock_.get_time();
   if (is_outage(error) || error_number == EIO) {
     spdlog::error("{}", error.message);
     error_number = EIO;
@@ -62,6 +63,7 @@ void RequestTable::abandon_requests(Duration timeout) {
       spdlog::error("a system call timed out: user_id={} timeout_ms={}", request.caller_.user_id,
                     timeout / std::chrono::milliseconds(1));
       error_number = EIO;
+      last_timeout_time_ = now;
     } else if (error_number == 0 && request.is_ended_by_signal(wait_duration)) {
       error_number = EINTR;
     }

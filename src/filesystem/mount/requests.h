@@ -123,6 +123,8 @@ class RequestTable {
     start_request(nullptr, {}, [&](Request&) { return std::move(task); });
   }
   bool is_empty() const { return requests_.empty(); }
+  // Returns when a request last failed because a node did not answer.
+  Clock::Time get_last_timeout_time() const { return last_timeout_time_; }
 
   // Call periodically.
   void abandon_requests(Duration timeout);
@@ -148,6 +150,7 @@ class RequestTable {
   std::list<Request> requests_;
   std::vector<const Request*> abandoned_updates_;
   uint64_t abandoned_count_ = 0;
+  Clock::Time last_timeout_time_ = Clock::Time::min();
   std::vector<std::coroutine_handle<>> waiters_;
 };
 

@@ -154,6 +154,21 @@ TEST_F(KernelCacheTest, AFillBeyondTheEndDropsTheLastPageBeforeTheKernelZeroesIt
   EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
 }
 
+TEST_F(KernelCacheTest, ARaiseWaitsForTheFetchThatHasLoweredTheSize) {
+  open_file(node_id_, O_RDONLY);
+  run_task(fs_->truncate(file_, 1));
+  kernel_.fetch_delay = 200ms;
+  start_call(server_.attributes, &AttributeService::get_attributes, node_id_, AttributeUse::kStat);
+  cluster_.run_for(50ms);
+  run_task(fs_->append(file_, "new"));
+  const Call& call = start_call(server_.attributes, &AttributeService::get_attributes, node_id_,
+                                AttributeUse::kStat);
+  cluster_.run_for(100ms);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
+  wait_for_reply(call);
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 4);
+}
+
 TEST_F(KernelCacheTest, AShortFillDuringARefusalCausesNoSecondRefusal) {
   open_file(node_id_, O_RDWR);
   run_task(fs_->truncate(file_, 1));

@@ -143,8 +143,14 @@ class SplitWriteTest : public RequestTableTest {
 TEST_F(SplitWriteTest, TheRepetitionGetsTheErrorAlthoughAnotherWritePrecedesIt) {
   fail_second_part(O_APPEND);
   EXPECT_EQ(append_bytes(handle_id_, "c"), 0);
-  EXPECT_EQ(append_bytes(open_file(node_id_, O_WRONLY), second_part_), EIO);
-  EXPECT_EQ(get_stored_size(), kSplitOffset + kPartBytes + 1);
+  const HandleId other_id = open_file(node_id_, O_WRONLY);
+  EXPECT_EQ(append_bytes(other_id, second_part_), EIO);
+  caller_.thread_id = 1;
+  EXPECT_EQ(append_bytes(handle_id_, second_part_), EIO);
+  caller_.thread_id = kUnknownThreadId;
+  EXPECT_EQ(append_bytes(other_id, "b"), 0);
+  EXPECT_EQ(append_bytes(handle_id_, second_part_), EIO);
+  EXPECT_EQ(get_stored_size(), kSplitOffset + kPartBytes + 2);
   EXPECT_EQ(append_bytes(handle_id_, second_part_), 0);
 }
 
