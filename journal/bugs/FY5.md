@@ -7,7 +7,8 @@
 **Cause.** Each step of 32 MiB checked for executions again, and nothing kept one from starting in between.
 
 **Fix.** A truncation or `free_blocks` of several steps opens the file for writing before its first one.
+The first version relied on an open that its client already had. A close of that open then ended the change half done, as an independent model-run test of this fix showed (TY1).
 
 **Cost.** Three more exchanges and a state record for such a change.
 
-**Test.** `PartialChangeTest.NoExecutionBeginsBetweenTwoStepsOfATruncation`.
+**Test.** `PartialChangeTest.NoExecutionBeginsBetweenTwoStepsOfATruncation`, `PartialChangeTest.ACloseOfAnotherOpenDoesNotStopATruncation`.

@@ -19,11 +19,10 @@ constexpr uint32_t kMaxAllocateItemAttemptCount = 2;
 constexpr int kWriteHoldMissing = ENOLCK;
 
 // Without a write hold, an execution could begin between two steps of a change and stop the rest.
+// Another caller's open does not count, because that caller can close it.
 std::optional<Error> require_write_hold(Transaction& transaction, InodeId id) {
-  const auto& uses = transaction.get_volume().state.inode_uses;
-  const auto use = uses.find(id.generation);
-  if (id.is_external() || (use != uses.end() && use->second.writer_count > 0)) return std::nullopt;
-  return make_errno(kWriteHoldMissing, "file was closed during a change: number={}", id.number);
+  if (id.is_external() || transaction.get_history().has_write_hold) return std::nullopt;
+  return make_errno(kWriteHoldMissing, "change takes several steps: number={}", id.number);
 }
 
 BlockRange get_covering_blocks(uint64_t offset, size_t length) {
@@ -397,7 +396,11 @@ Task<> run_content_steps(Volume& volume, InodeId id,
   if (changed.error().number == kWriteHoldMissing) {
     OpenOptions options = {.access = OpenAccess::kWrite};
     co_await begin_checked_open(volume, id, std::move(options));
-    changed = co_await run_partial_changes(volume, std::ref(stage)).capture();
+    const auto held_stage = [&](Transaction& transaction) {
+      transaction.get_history().has_write_hold = true;
+      return stage(transaction);
+    };
+    changed = co_await run_partial_changes(volume, held_stage).capture();
     (void)co_await end_open(volume, id, OpenAccess::kWrite).capture();
   }
   if (!changed.ok()) co_return changed.error();

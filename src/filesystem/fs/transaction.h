@@ -46,6 +46,7 @@ struct AttemptHistory {
   uint32_t contended_search_count = 0;
   std::vector<DeferredCompare> deferred_compares;  // The compares of the last commit.
   bool lacks_gap_blocks = false;                   // See GapMap::store_changes.
+  bool has_write_hold = false;                     // See run_content_steps.
   bool has_dropped_guesses = false;                // See Transaction::get_guess_deadline.
   Cache::Pins pins;
 };

@@ -90,5 +90,23 @@ TEST_F(PartialChangeTest, NoExecutionBeginsBetweenTwoStepsOfATruncation) {
   EXPECT_EQ(get_errno(mount.open_inode(file, {.access = OpenAccess::kDenyWrite})), 0);
 }
 
+TEST_F(PartialChangeTest, ACloseOfAnotherOpenDoesNotStopATruncation) {
+  constexpr uint64_t kFourStepBlockCount = 13 * 2048;
+  const InodeId file = create_large_file();
+  for (uint64_t index = kBlockCount; index < kFourStepBlockCount; index += 2048)
+    run_task(fs_->allocate_blocks(file, index, 2048));
+  const MountInterface mount = start_mount();
+  run_task(mount.open_inode(file, {.access = OpenAccess::kWrite}));
+  std::optional<int> error_number;
+  start_task(mount.set_attributes(file, {.size = 0}),
+             [&](const Result<Attributes>& result) { error_number = result.error().number; });
+  while (run_task(fs_->get_attributes(file)).size == kFourStepBlockCount * kBlockBytes) continue;
+  ASSERT_EQ(error_number, std::nullopt);
+  run_task(mount.close_inode(file, OpenAccess::kWrite));
+  cluster_.run_until_idle();
+  EXPECT_EQ(error_number, 0);
+  EXPECT_EQ(expect_consistent().hold_count, 0);
+}
+
 }  // namespace
 }  // namespace minitx::fs
