@@ -6,12 +6,12 @@
 
 **Cause.** Every link had the name `host.journal`, and `cp` writes into an existing file.
 
-**Fix.** The name has the grant id and a recent position of the file. The follower renames the link every 5 s while the file changes, so an earlier copy adds a file instead of overwriting one. Of several links of one grant, a start takes the latest.
+**Fix.** The name has the grant id and a serial number ([JY4](JY4.md)). The follower renames the link every 5 s, so an earlier copy adds a file instead of overwriting one. Of several links of one grant, a start takes the latest.
 
 **Rejected.** The file id or the grant id alone in the name: a grant can last for weeks, so the snapshot of a running host would still have the live name. A symbolic link to a file outside the directory cannot be overwritten by `cp -r`, but the directory would no longer hold all that was acknowledged for its replica.
 
 **Open (COPY2).** A copy from after the last rename, that is from the last 5 s before the crash, still has the live name. `test_copy_from_the_last_seconds_overwrites_no_journal` shows it.
 
-**Cost.** One rename and one directory sync per follower every 5 s, on a worker thread, while its host's journal is written. The data directory's format becomes version 5.
+**Cost.** One rename and one directory sync per follower every 5 s, on a worker thread. The data directory's format becomes version 5.
 
 **Test.** `test_copy_from_an_earlier_run_overwrites_no_journal`, `test_copy_of_a_running_follower_overwrites_no_journal_later`, `JournalClusterTest.PowerLossAtEachStepOfARenameKeepsTheLink`.

@@ -10,4 +10,4 @@
 
 **Cost.** On a disk whose three syncs take over 500 ms, the end of a grant makes the proxy start a new file.
 
-**Test.** `FollowerDelegateTest.FileOfAFollowerThatDiesBeforeItsGrantStopsChanging`.
+**Test.** `FollowerDelegateTest.FileOfAFollowerThatDiesBeforeItsGrantStopsChanging`, `JournalLinkTest.ReleaseEndsOnlyOnceTheMetadataHasNoReference`.

@@ -10,4 +10,4 @@
 
 **Cost.** A replica whose proxy has another unprivileged user needs two round trips for a read. Linking needs `/proc`.
 
-**Test.** `LinuxDiskTest.LinksOnlyAFileOfItsUserInADirectoryOfItsUser`, `test_replicas_of_root_share_no_file_and_no_tag_with_the_proxy_of_a_user`.
+**Test.** `JournalLinkTest.OnlyAJournalBesideTheDirectoryIsLinked`, `LinuxDiskTest.LinksOnlyAFileOfItsUserInADirectoryOfItsUser`, `test_replicas_of_root_share_no_file_and_no_tag_with_the_proxy_of_a_user`.

@@ -12,4 +12,4 @@
 
 **Cost.** 8 bytes per receipt. After a follower has lost its primary, receipts count again from its next own answer.
 
-**Test.** `JournalClusterTest.ReceiptForADeadFollowerConfirmsNoRead` and `ReceiptForADeadFollowerCommitsNoUpdate`, each also with the rule disabled.
+**Test.** `JournalClusterTest.ReceiptForADeadFollowerConfirmsNoRead` and `ReceiptForADeadFollowerCommitsNoUpdate`, each also with the rule disabled. The tag now also covers the scenario of `DeposedPrimaryGetsNoReceipt`, so `JournalLinkTest.RecoverySealsTheFile` guards the seal.

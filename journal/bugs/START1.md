@@ -26,3 +26,11 @@ A second wrong guess was that the servers leave their starved proxy for direct c
 The start of 1,000 nodes was not repeated after the first fix.
 
 **Tests.** `WorkerPoolTest.IdleThreadsExitExceptOneAndStartAgain`. `ReplicasRegisterOnceWithAManagerThatLacksCpuTime` expects the repeated connections; the simulation has no TLS and no shared core.
+
+## A write without a free process id
+
+**Found by** an independent model-run test of suspected losses. A replica exited with `Operation canceled` at its first write through io_uring, because the kernel cancels a request if it cannot start the ring's first worker.
+
+**Fix.** That write is repeated through the worker pool, like an interrupted one. It costs nothing. The slow start above stays open.
+
+**Test.** `test_replica_writes_without_a_free_process_id`.

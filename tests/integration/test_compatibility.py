@@ -21,6 +21,9 @@ from released_data import (
 )
 from salvaged_clusters import list_incomplete_nodes, salvage_cluster, start_from_backup
 
+# The tests take turns anyway, so one worker runs them all.
+pytestmark = pytest.mark.xdist_group("released_addresses")
+
 # Fields of the file system's superblock.
 VERSION_OFFSET = 8
 HAS_VERSION_1_INODES_OFFSET = 32
@@ -115,7 +118,10 @@ def test_updates_in_host_journals_are_recovered(allocate_cluster):
         cluster.stop("--kill")
     logs = [path.read_text() for path in cluster.directory.glob("node-*.log")]
     assert sum("records are recovered from the host journal" in log for log in logs) >= 2
-    assert not list(cluster.directory.glob("*/host.journal"))
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.stop()
+    assert not list(cluster.directory.glob("*/host.journal*"))
 
 
 def test_forced_cluster_resolves_its_open_votes_as_its_release(allocate_cluster, replica_count):

@@ -186,6 +186,18 @@ def test_copy_from_the_last_seconds_overwrites_no_journal(cluster, tmp_path):
         assert is_unchanged
 
 
+def test_old_copy_of_an_idle_follower_overwrites_no_journal(cluster, tmp_path):
+    follower = cluster.get_replicas(0, "follower")[0]
+    copy = copy_paused_follower(follower, tmp_path / "copy")
+    os.kill(follower["pid"], signal.SIGCONT)
+    wait_until(lambda: not (copy / get_journal_link(follower).name).exists(), "a new name")
+    os.kill(follower["pid"], signal.SIGSTOP)
+    cluster.run("exec", "add 0 0 1", "--timeout", "60s")
+    kill_process(cluster.find_proxy_pid())
+    cluster.stop("--kill")
+    assert copy_over_crashed_follower(cluster, follower, copy)
+
+
 def test_replacement_and_backup_get_the_journaled_updates(cluster, allocate_cluster, tmp_path):
     primary, _, expected_counter = crash_after_journaled_updates(cluster)
     shutil.rmtree(primary["data_directory"])

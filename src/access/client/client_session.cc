@@ -102,6 +102,13 @@ TransactionId ClientSession::submit_request(const Request& request, PendingReque
     coordinator.get_outcome(*session_id_, outcome->transaction_id, timeout, complete);
     return outcome->transaction_id;
   }
+  if (const auto* withhold = std::get_if<WithholdRequest>(&request.operation)) {
+    const TransactionId transaction_id = withhold->result.transaction_id;
+    coordinator.withhold_result(*session_id_,
+                                std::exchange(withhold->result, {.transaction_id = transaction_id}),
+                                timeout, complete);
+    return transaction_id;
+  }
   coordinator.wait_until_durable(*session_id_, timeout,
                                  [complete](Status status) { complete({std::move(status)}); });
   return 0;
@@ -146,13 +153,11 @@ void ClientSession::complete_request(size_t request_index, TransactionResult&& r
 }
 
 bool ClientSession::withhold_old_result(TransactionResult& result, PendingRequest& pending) {
-  const TransactionId transaction_id = result.transaction_id;
   if (!session_id_ || !result.status.ok() ||
-      !client_->get_coordinator().withhold_old_result(*session_id_, result)) {
+      !client_->get_coordinator().is_result_too_old(*session_id_, result.transaction_id)) {
     return false;
   }
-  result = {.transaction_id = transaction_id};
-  submit_request({OutcomeRequest{transaction_id}, pending.timeout}, std::move(pending));
+  submit_request({WithholdRequest{result}, pending.timeout}, std::move(pending));
   return true;
 }
 

@@ -36,8 +36,11 @@ class ClientSession final : public Session {
   struct OutcomeRequest {
     TransactionId transaction_id;
   };
+  struct WithholdRequest {
+    TransactionResult& result;
+  };
   struct Request {
-    std::variant<ExecuteRequest, DurabilityRequest, OutcomeRequest> operation;
+    std::variant<ExecuteRequest, DurabilityRequest, OutcomeRequest, WithholdRequest> operation;
     Duration timeout;
   };
   struct StartedFuture {

@@ -181,8 +181,9 @@ class LinuxFile : public File {
 
   void finish_ring_write(uint64_t offset, ByteView data, int result, DiskCallback callback) {
     if (result == std::ssize(data)) return callback({});
-    // A short, interrupted or postponed write has not failed, so repeating it hides no error.
-    if (result >= 0 || result == -EINTR || result == -EAGAIN) {
+    // A short, interrupted or postponed write has not failed, so repeating it hides no error. The
+    // kernel cancels a write if it cannot start the ring's first worker thread.
+    if (result >= 0 || result == -EINTR || result == -EAGAIN || result == -ECANCELED) {
       return start_write(offset, data, RWF_DSYNC, std::move(callback));
     }
     errno = -result;

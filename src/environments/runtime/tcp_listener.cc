@@ -133,6 +133,13 @@ bool TcpListener::accept_connection() {
     spare_descriptors_.pop_back();
     descriptor = accept_socket();
   }
+  if (!descriptor.is_open() && errno == EMFILE && set_.get_unidentified_count() > 0) {
+    // The limit has fallen below the reserve, so silent connections can hold every spare.
+    if (set_.get_loop().get_time() >= set_.get_oldest_accept_time() + kMinHandshakeDuration) {
+      set_.close_oldest_unidentified();
+    }
+    descriptor = accept_socket();
+  }
   if (!descriptor.is_open()) {
     if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) {
       pause_accepting(kAcceptRetryDelay);

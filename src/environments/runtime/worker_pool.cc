@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/errors.h"
 #include "runtime/background_thread.h"
 
 namespace minitx {
@@ -28,7 +27,13 @@ void WorkerPool::submit_task(Task task, TaskPriority priority) {
   }
   if (idle_workers_.empty()) {
     if (thread_count_ < max_thread_count_) start_worker();
-    return;
+    if (thread_count_ > 0) return;
+    // The process has no free process id. The queue holds only this task.
+    task = std::move(tasks_.front());
+    tasks_.clear();
+    high_priority_task_count_ = 0;
+    lock.unlock();
+    return task();
   }
   Worker* worker = idle_workers_.back();
   idle_workers_.pop_back();
@@ -44,14 +49,10 @@ void WorkerPool::start_worker() {
       unused != workers_.end() ? **unused : *workers_.emplace_back(std::make_unique<Worker>());
   if (worker.thread.joinable()) worker.thread.join();
   auto thread = start_background_thread("minitx-worker", [this, &worker] { run_worker(worker); });
-  if (thread.ok()) {
-    worker.thread = *std::move(thread);
-    worker.is_running = true;
-    ++thread_count_;
-    return;
-  }
-  // The running workers take the task.
-  MINITX_CHECK(thread_count_ > 0, "{}", thread.status().message());
+  if (!thread.ok()) return;
+  worker.thread = *std::move(thread);
+  worker.is_running = true;
+  ++thread_count_;
 }
 
 void WorkerPool::run_worker(Worker& worker) {

@@ -27,7 +27,8 @@ class WorkerPool {
   // Waits for every submitted task.
   ~WorkerPool();
 
-  // Tasks of one priority start in call order.
+  // Tasks of one priority start in call order. If not even one thread can start, the task runs
+  // inside this call.
   void submit_task(Task task, TaskPriority priority = TaskPriority::kNormal);
 
  private:

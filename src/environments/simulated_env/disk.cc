@@ -110,6 +110,7 @@ class SimulatedDisk::OpenFile final : public File {
 
   void truncate(uint64_t size, DiskCallback callback) override {
     poster_.post_completion(disk_.options_.transfer_latency, std::move(callback), [this, size] {
+      if (disk_.options_.truncation_needs_space && disk_.is_full_) return disk_.make_full_error();
       own_size_ = std::min(size, content_->get_size());
       content_->truncate(own_size_);
       return Status();

@@ -27,6 +27,8 @@ struct DiskOptions {
   // A delay of one operation, which later ones then overtake.
   double spike_probability = 0;
   DurationRange spike_latency{1ms, 15ms};
+  // As on a file system that copies on write.
+  bool truncation_needs_space = false;
 };
 
 class SimulatedDisk {

@@ -14,6 +14,7 @@ namespace {
 // A link fails once if the proxy has just replaced the file, and always on another file system.
 constexpr Duration kMinLinkRetryDelay = 200ms;
 constexpr Duration kMaxLinkRetryDelay = 600s;
+constexpr Duration kRecoveryRetryDelay = 100ms;
 
 template <typename Message>
 void send_to_proxy(MessageChannel& channel, const Message& message) {
@@ -143,6 +144,10 @@ bool JournalClient::append_late_batch(ByteView message) {
 // The stream has closed without a JournalEnd, so the proxy may be paused with the grant.
 void JournalClient::recover_batches() {
   get_link().recover([this](Status status) {
+    // A file system that copies on write needs space even for the truncation that seals the file.
+    if (status.code() == StatusCode::kResourceExhausted) {
+      return recovery_timer_.start_after(kRecoveryRetryDelay, [this] { recover_batches(); });
+    }
     if (status.ok() && copy_.is_loaded()) status = append_recovered_batches();
     status.ok() ? release_link() : copy_.handle_journal_failure(status);
     finish_grant();

@@ -61,6 +61,7 @@ class JournalClient {
   // The tasks of run_when_complete, each with the flush id that it waits for.
   std::deque<std::pair<uint64_t, Task>> waiting_tasks_;
   MessageChannel revoked_channel_;
+  Timer recovery_timer_{scheduler_};
 };
 
 }  // namespace minitx

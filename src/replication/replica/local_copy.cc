@@ -283,7 +283,7 @@ Ballot LocalCopy::raise_ballot(Ballot ballot) {
 }
 
 bool LocalCopy::is_disk_blocked() const {
-  return is_background_io_stalled_ || has_lost_chunk() ||
+  return is_background_io_stalled_ || has_lost_chunk() || storage_.has_failed_repair() ||
          storage_.get_write_status().code() == StatusCode::kResourceExhausted;
 }
 
@@ -300,8 +300,7 @@ bool LocalCopy::is_disk_worse_than(Lsn synced_lsn, Duration sync_latency) const 
 }
 
 bool LocalCopy::is_log_full() const {
-  return is_loaded() && !is_import_staged() &&
-         storage_.get_statistics().replay_log_bytes > options_.storage.get_max_replay_bytes() &&
+  return is_loaded() && !is_import_staged() && storage_.is_replay_too_long() &&
          (storage_.is_checkpoint_running() || storage_.is_checkpoint_due());
 }
 

@@ -56,6 +56,8 @@ void MembershipFile::store_membership(const Membership& membership, Task on_sync
     if (value.status().code() == StatusCode::kResourceExhausted) return;
     if (!value.ok()) return on_failure_(value.status());
     file_ = std::make_unique<MirroredFile>(context_, kMembershipName, *value);
+    payload_ = value->payload;
+    schedule_file_check();
     const MembershipRecord record = decode_membership_record(cluster_id_, *value);
     if (record.address == address_ && !record.is_released) {
       stored_version_ = record.membership.version;
@@ -63,9 +65,17 @@ void MembershipFile::store_membership(const Membership& membership, Task on_sync
   }
   if (!stored_version_ || membership.version > *stored_version_) {
     stored_version_ = membership.version;
-    file_->store(encode(MembershipRecord{cluster_id_, membership, address_}));
+    payload_ = encode(MembershipRecord{cluster_id_, membership, address_});
+    file_->store(payload_);
   }
   file_->wait_until_durable(std::move(on_synced));
+}
+
+void MembershipFile::schedule_file_check() {
+  file_check_timer_.start_after(context_.options.scrub_interval, [this] {
+    if (file_->has_removed_copy()) file_->store(payload_);
+    file_->wait_until_durable([this] { schedule_file_check(); });
+  });
 }
 
 }  // namespace minitx

@@ -45,12 +45,16 @@ class MembershipFile final : private FailureOnlyStorageHandler {
 
  private:
   void handle_storage_failure(const Status& failure) override { on_failure_(failure); }
+  // Rewrites removed files.
+  void schedule_file_check();
 
   const ClusterId cluster_id_;
   const std::string address_;
   FailureCallback on_failure_;
   StorageContext context_;
   std::unique_ptr<MirroredFile> file_;
+  Bytes payload_;  // The latest value of file_.
+  Timer file_check_timer_{context_.scheduler};
   // Empty until the file has address_.
   std::optional<uint64_t> stored_version_;
   uint64_t backup_id_ = 0;

@@ -455,6 +455,9 @@ void Coordinator::handle_persisted_lsn(NodeId node_id, Lsn lsn) {
   while (const auto session_id = session_context_.point_waiters.pop_waiter(node_id, lsn)) {
     sessions_.at(*session_id)->handle_persisted_point();
   }
+  while (const auto key = session_context_.withheld_waiters.pop_waiter(node_id, lsn)) {
+    sessions_.at(key->first)->handle_withheld_point(key->second);
+  }
   while (const auto transaction_id = durability_waiters_.pop_waiter(node_id, lsn)) {
     await_durability(*transactions_.at(*transaction_id));
   }

@@ -42,9 +42,13 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void get_outcome(SessionId session_id, TransactionId transaction_id, Duration timeout,
                    ResultCallback callback);
   // Call just before the application receives an early result. If that is too old by now (S11),
-  // takes `result` and returns true; get_outcome then gives it once it is durable or undone.
-  bool withhold_old_result(SessionId session_id, TransactionResult& result) {
-    return sessions_.at(session_id)->withhold_old_result(result);
+  // pass it to withhold_result, whose `callback` gets it once it is durable or undone.
+  bool is_result_too_old(SessionId session_id, TransactionId transaction_id) {
+    return sessions_.at(session_id)->is_result_too_old(transaction_id);
+  }
+  void withhold_result(SessionId session_id, TransactionResult&& result, Duration timeout,
+                       ResultCallback callback) {
+    sessions_.at(session_id)->withhold_result(std::move(result), timeout, std::move(callback));
   }
   std::optional<RollbackNotice> get_rollback_notice(SessionId session_id) const;
   const RollbackNotice& get_last_notice(SessionId session_id) const {

@@ -88,11 +88,11 @@ void ManagerSubscription::open_connection() {
 void ManagerSubscription::probe_manager() {
   if (!is_subscription_intact()) return announce_wait();
   if (channel_.get_state() != ChannelState::kAnswered) return;
-  send_probe();
+  send_refresh_probe();
   channel_.await_answer();
 }
 
-void ManagerSubscription::send_probe() {
+void ManagerSubscription::send_refresh_probe() {
   sent_refresh_id_ = refresh_id_;
   channel_.get_channel().send(SubscriptionProbe{refresh_id_});
 }
@@ -108,7 +108,7 @@ void ManagerSubscription::announce_wait() {
   if (scheduler_.get_time() < min_announcement_time_) return;
   min_announcement_time_ = scheduler_.get_time() + kMinAnnouncementInterval;
   if (!is_subscription_intact()) return inquiry_.start_inquiry();
-  if (channel_.get_state() == ChannelState::kAnswered) send_probe();
+  if (channel_.get_state() == ChannelState::kAnswered) send_refresh_probe();
 }
 
 Status ManagerSubscription::handle_message(ByteView message) {

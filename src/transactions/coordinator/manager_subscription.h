@@ -57,7 +57,7 @@ class ManagerSubscription final : private ReconnectingChannel::Owner,
   }
   void open_connection() override;
   void follow_leader(size_t index);
-  void send_probe();
+  void send_refresh_probe();
   void handle_manager_answer();
   void schedule_heartbeat();
   Status handle_message(ByteView message) override;

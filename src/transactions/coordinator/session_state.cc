@@ -43,7 +43,10 @@ SessionState::SessionState(SessionId id, SessionOptions options, RollbackFilter 
       context_(context),
       overdue_timer_(context.scheduler) {}
 
-SessionState::~SessionState() { stop_awaiting_point(); }
+SessionState::~SessionState() {
+  stop_awaiting_point();
+  for (const EarlyResult& result : early_results_) stop_awaiting_withheld_point(result);
+}
 
 const DependencyVector& SessionState::get_vector() {
   context_.durability.prune_vector(vector_);
@@ -63,19 +66,60 @@ void SessionState::add_early_result(const Transaction& transaction) {
   if (options_.on_durability_overdue && !overdue_timer_.is_pending()) report_overdue_results();
 }
 
-bool SessionState::withhold_old_result(TransactionResult& result) {
-  const auto serial = serials_.find(result.transaction_id);
-  if (serial == serials_.end()) return false;
-  EarlyResult& early_result =
-      *std::ranges::lower_bound(early_results_, serial->second, {}, &EarlyResult::serial);
-  context_.durability.prune_vector(early_result.vector);
-  if (early_result.vector.empty() || get_oldest_origin_time(early_result.vector) >=
-                                         context_.scheduler.read_clock() - kSpeculationLimit) {
-    return false;
+SessionState::EarlyResult* SessionState::find_early_result(TransactionId transaction_id) {
+  const auto serial = serials_.find(transaction_id);
+  if (serial == serials_.end()) return nullptr;
+  return &*std::ranges::lower_bound(early_results_, serial->second, {}, &EarlyResult::serial);
+}
+
+bool SessionState::is_result_too_old(TransactionId transaction_id) {
+  EarlyResult* result = find_early_result(transaction_id);
+  if (result == nullptr) return false;
+  context_.durability.prune_vector(result->vector);
+  return !result->vector.empty() && get_oldest_origin_time(result->vector) <
+                                        context_.scheduler.read_clock() - kSpeculationLimit;
+}
+
+void SessionState::withhold_result(TransactionResult&& result, Duration timeout,
+                                   ResultCallback callback) {
+  EarlyResult& early_result = *find_early_result(result.transaction_id);
+  early_result.withheld =
+      std::make_unique<WithheldResult>(std::move(result), std::move(callback), context_.scheduler);
+  early_result.withheld->timer.start_after(timeout, [this, withheld = early_result.withheld.get()] {
+    const TransactionId transaction_id = withheld->result.transaction_id;
+    add_unknown_outcome(transaction_id);
+    context_.callbacks.post_result(id_, std::exchange(withheld->callback, nullptr),
+                                   make_unknown_result(transaction_id));
+  });
+  await_withheld_point(early_result);
+}
+
+void SessionState::handle_withheld_point(TransactionId transaction_id) {
+  await_withheld_point(*find_early_result(transaction_id));
+}
+
+void SessionState::await_withheld_point(EarlyResult& result) {
+  stop_awaiting_withheld_point(result);
+  context_.durability.prune_vector(result.vector);
+  if (result.vector.empty()) {
+    result.withheld->result.durable = true;
+    return deliver_withheld_result(result);
   }
-  add_unknown_outcome(result.transaction_id);
-  early_result.withheld_result = std::make_unique<TransactionResult>(std::move(result));
-  return true;
+  result.withheld->awaited_point = result.vector.front();
+  context_.withheld_waiters.add_waiter(result.vector.front(), {id_, result.transaction_id});
+}
+
+void SessionState::deliver_withheld_result(EarlyResult& result) {
+  stop_awaiting_withheld_point(result);
+  const std::unique_ptr<WithheldResult> withheld = std::move(result.withheld);
+  if (!withheld->callback) return set_outcome(std::move(withheld->result));
+  context_.callbacks.post_result(id_, std::move(withheld->callback), std::move(withheld->result));
+}
+
+void SessionState::stop_awaiting_withheld_point(const EarlyResult& result) {
+  if (result.withheld == nullptr) return;
+  context_.withheld_waiters.remove_waiter(result.withheld->awaited_point,
+                                          {id_, result.transaction_id});
 }
 
 void SessionState::stop_awaiting_point() {
@@ -91,9 +135,7 @@ void SessionState::handle_persisted_point() {
     context_.durability.prune_vector(vector);
     if (vector.empty()) {
       serials_.erase(result.transaction_id);
-      if (result.withheld_result == nullptr) continue;
-      result.withheld_result->durable = true;
-      set_outcome(std::move(*result.withheld_result));
+      if (result.withheld != nullptr) await_withheld_point(result);
       continue;
     }
     awaited_point_ = vector.front();
@@ -137,12 +179,12 @@ void SessionState::handle_failure_entries(absl::btree_set<NodeId>& lost_node_ids
   for (EarlyResult& result : early_results_) remove_ambiguous_points(result);
   if (!partial_loss_.ok() && !durability_waiters_.empty())
     fail_durability_waiters(std::exchange(partial_loss_, {}));
-  std::erase_if(early_results_, [&](const EarlyResult& result) {
+  std::erase_if(early_results_, [&](EarlyResult& result) {
     if (durability.is_lost(result.vector)) {
       serials_.erase(result.transaction_id);
-      if (result.withheld_result != nullptr) {
-        abort_lost_result(*result.withheld_result);
-        set_outcome(std::move(*result.withheld_result));
+      if (result.withheld != nullptr) {
+        abort_lost_result(result.withheld->result);
+        deliver_withheld_result(result);
         return true;
       }
       unpublished_ids_.push_back(result.transaction_id);
@@ -153,6 +195,7 @@ void SessionState::handle_failure_entries(absl::btree_set<NodeId>& lost_node_ids
       }
       return true;
     }
+    if (result.withheld != nullptr) await_withheld_point(result);
     durability.merge_vector(result.vector, vector_);
     return false;
   });
@@ -202,7 +245,7 @@ void SessionState::report_overdue_results() {
     last_overdue_serial_ = result->serial;
     DependencyVector vector = result->vector;
     context_.durability.prune_vector(vector);
-    if (!vector.empty() && result->withheld_result == nullptr) {
+    if (!vector.empty() && result->withheld == nullptr) {
       context_.callbacks.post_call(id_, options_.on_durability_overdue, result->transaction_id);
     }
   }

@@ -35,6 +35,8 @@ class SessionState {
     CallbackQueue& callbacks;
     // The owner calls handle_persisted_point for each session that it pops.
     PointWaiters<SessionId> point_waiters;
+    // The owner calls handle_withheld_point for each result that it pops.
+    PointWaiters<std::pair<SessionId, TransactionId>> withheld_waiters;
   };
 
   SessionState(SessionId id, SessionOptions options, RollbackFilter rollback_filter,
@@ -50,8 +52,10 @@ class SessionState {
 
   // Precondition: its vector is pruned, not empty, not lost, and watched.
   void add_early_result(const Transaction& transaction);
-  // See Coordinator::withhold_old_result.
-  bool withhold_old_result(TransactionResult& result);
+  // See Coordinator.
+  bool is_result_too_old(TransactionId transaction_id);
+  void withhold_result(TransactionResult&& result, Duration timeout, ResultCallback callback);
+  void handle_withheld_point(TransactionId transaction_id);
   // Returns whether the oldest result that is not durable yet has at most the id `last_id`.
   bool is_awaiting_durability(TransactionId last_id) const {
     return !early_results_.empty() && early_results_.front().transaction_id <= last_id;
@@ -78,13 +82,21 @@ class SessionState {
   void get_outcome(TransactionId transaction_id, Duration timeout, ResultCallback callback);
 
  private:
+  struct WithheldResult {
+    WithheldResult(TransactionResult&& result, ResultCallback callback, Scheduler& scheduler)
+        : result(std::move(result)), callback(std::move(callback)), timer(scheduler) {}
+    TransactionResult result;
+    ResultCallback callback;  // Null after the timeout.
+    Timer timer;
+    Point awaited_point;
+  };
   struct EarlyResult {
     TransactionId transaction_id;
     DependencyVector vector;
     TimePoint ack_time;
     uint64_t serial;
     absl::InlinedVector<NodeId, 4> participant_ids;
-    std::unique_ptr<TransactionResult> withheld_result;  // Null if the application may have it.
+    std::unique_ptr<WithheldResult> withheld;  // Null if the application may have it.
   };
   // Waits for the early results up to the serial `key`, or for the outcome of the transaction
   // `key`.
@@ -100,6 +112,11 @@ class SessionState {
   // Removes the lost points of a result that stays in effect on some node, and
   // that therefore belongs in no notice.
   void remove_ambiguous_points(EarlyResult& result);
+  EarlyResult* find_early_result(TransactionId transaction_id);
+  // Precondition of these two: result.withheld is set.
+  void await_withheld_point(EarlyResult& result);
+  void deliver_withheld_result(EarlyResult& result);
+  void stop_awaiting_withheld_point(const EarlyResult& result);
   void fail_durability_waiters(const Status& error);
   Status check_rollback() const;
   void stop_awaiting_point();

@@ -36,6 +36,8 @@ CheckpointWriter::CheckpointWriter(StorageContext& context, CheckpointStore& sto
   set_due_bytes(context.statistics.checkpoint_stored_bytes / kCompactionPeriod);
 }
 
+CheckpointWriter::~CheckpointWriter() { context_.background_allowance.set_log_blocked(false); }
+
 void CheckpointWriter::set_due_bytes(uint64_t checkpoint_bytes) {
   due_bytes_ = std::clamp(kLogToCheckpointRatio * checkpoint_bytes,
                           context_.options.min_checkpoint_log_bytes,
@@ -64,6 +66,7 @@ void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
                .chunk_bytes = store_.get_manifest().chunk_bytes};
   begin_position_ = log_.get_position();
   begin_written_bytes_ = context_.statistics.checkpoint_written_bytes;
+  earlier_written_bytes_ = image_.get_written_bytes();
   chunk_indexes_ = image_.take_changed_chunks();
   // The damage may be that the file has been replaced.
   if (file_ == nullptr || file_->is_removed() || is_request_running_) {
@@ -89,8 +92,8 @@ void CheckpointWriter::run_step() {
   while (has_more_lines() && step_extents_.size() < factor * kStepExtentCount &&
          step_buffer_.get_size() < factor * context_.options.step_bytes && copy_next_extent()) {
   }
-  context_.background_allowance.set_log_blocked(!step_extents_.empty() && is_blocking_updates() &&
-                                                log_.get_unsynced_bytes() == 0);
+  context_.background_allowance.set_log_blocked(is_blocking_updates() &&
+                                                log_.get_synced_lsn() == log_.get_last_lsn());
   if (step_extents_.empty()) {
     if (!has_more_lines()) return finish_copying();
     return timer_.start_after(kLoadPollInterval, [this] { run_step(); });
@@ -107,7 +110,12 @@ int64_t CheckpointWriter::get_lag_bytes() const {
   if (is_blocking_updates()) return static_cast<int64_t>(due_bytes_);
   // The schedule is to finish when the log has grown by half of due_bytes_.
   const uint64_t scheduled_bytes = due_bytes_ / 2 * updates_.size() / (chunk_indexes_.size() + 1);
-  return static_cast<int64_t>(log_.get_position() - begin_position_ - scheduled_bytes);
+  // Writes make a checkpoint due only at max_checkpoint_log_bytes.
+  const auto scaled_written_bytes = static_cast<uint64_t>(
+      static_cast<double>(image_.get_written_bytes()) * static_cast<double>(due_bytes_) /
+      static_cast<double>(context_.options.max_checkpoint_log_bytes));
+  return static_cast<int64_t>(
+      std::max(log_.get_position() - begin_position_, scaled_written_bytes) - scheduled_bytes);
 }
 
 Duration CheckpointWriter::get_pause(Duration write_time) const {
@@ -207,6 +215,8 @@ void CheckpointWriter::commit_manifest() {
 void CheckpointWriter::finish_checkpoint() {
   phase_ = Phase::kIdle;
   is_request_running_ = is_repair_expedited_ = false;
+  earlier_written_bytes_ = 0;
+  context_.background_allowance.set_log_blocked(false);
   StorageStatistics& statistics = context_.statistics;
   set_due_bytes(statistics.checkpoint_written_bytes - begin_written_bytes_);
   ++statistics.checkpoint_count;

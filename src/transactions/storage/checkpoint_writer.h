@@ -18,6 +18,7 @@ class CheckpointWriter {
   // Calls `on_finished` after each checkpoint.
   CheckpointWriter(StorageContext& context, CheckpointStore& store, MemoryImage& image, Log& log,
                    Task on_finished);
+  ~CheckpointWriter();
 
   bool is_due() const;
   // Makes a checkpoint due for a damaged chunk, however short the log is.
@@ -26,8 +27,10 @@ class CheckpointWriter {
   void expedite_repair();
   bool is_running() const { return phase_ != Phase::kIdle; }
   // Returns whether updates must wait for the running checkpoint, to bound the time of a restart.
-  bool is_blocking_updates() const {
-    return is_running() && log_.get_replay_bytes() > context_.options.get_max_replay_bytes();
+  bool is_blocking_updates() const { return is_running() && is_replay_too_long(); }
+  bool is_replay_too_long() const {
+    return std::max(log_.get_replay_bytes(), earlier_written_bytes_ + image_.get_written_bytes()) >
+           context_.options.get_max_replay_bytes();
   }
   void begin_checkpoint(Bytes snapshot);
   // Call it whenever `persisted_lsn` or the synced LSN advances.
@@ -63,6 +66,8 @@ class CheckpointWriter {
   // Log::get_position and checkpoint_written_bytes at the start of the running checkpoint.
   uint64_t begin_position_ = 0;
   uint64_t begin_written_bytes_ = 0;
+  // MemoryImage::get_written_bytes before the start of the running checkpoint, or 0.
+  uint64_t earlier_written_bytes_ = 0;
   CompactionPolicy policy_;
 
   Manifest manifest_;

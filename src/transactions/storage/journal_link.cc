@@ -16,8 +16,8 @@ std::string format_name_prefix(const JournalReference& reference) {
   return fmt::format("{}.{:016x}-", kJournalLinkName, reference.grant_id);
 }
 
-std::string format_link_name(const JournalReference& reference) {
-  return fmt::format("{}{:016x}", format_name_prefix(reference), reference.synced_position);
+std::string format_link_name(const JournalReference& reference, uint64_t serial) {
+  return fmt::format("{}{:016x}", format_name_prefix(reference), serial);
 }
 
 StatusOr<std::vector<std::string>> list_link_names(Disk& disk) {
@@ -100,7 +100,7 @@ void JournalLink::attach(const std::string& path, const JournalReference& refere
   }
   state_ = State::kChanging;
   on_attached_ = std::move(callback);
-  name_ = format_link_name(reference);
+  name_ = format_link_name(reference, ++name_serial_);
   context_.disk.link_file(path, name_,
                           continue_attachment([this, reference] { sync_link(reference); }));
 }
@@ -122,8 +122,8 @@ void JournalLink::finish_attachment(const Status& status) {
 }
 
 void JournalLink::update_name() {
-  const std::string name = format_link_name(reference_);
-  if (state_ != State::kRetained || file_ == nullptr || is_renaming_ || name == name_) return;
+  if (state_ != State::kRetained || file_ == nullptr || is_renaming_) return;
+  const std::string name = format_link_name(reference_, ++name_serial_);
   is_renaming_ = true;
   context_.disk.rename_in_background(
       name_, name, [this, name, lifetime = std::weak_ptr(lifetime_)](const Status& status) {
@@ -183,9 +183,9 @@ void JournalLink::remove_if_obsolete() {
   if (state_ != State::kReleased || synced_lsn_ < required_lsn_ || is_renaming_) return;
   state_ = State::kChanging;
   reference_ = {};
-  store_metadata_([this] {
+  store_metadata_([this, on_removed = std::exchange(on_removed_, nullptr)]() mutable {
     remove_file();
-    std::exchange(on_removed_, nullptr)();
+    on_removed();
     context_.handler.handle_storage_progress();
   });
 }

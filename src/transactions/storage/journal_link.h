@@ -5,7 +5,7 @@
 // before the first acknowledgment until the log has synced the last, so a missing link is damage.
 //
 // Other replicas link the same file, so an earlier copy of this directory must not overwrite it.
-// The link's name therefore has the grant id and a recent position of the file.
+// The link's name therefore has the grant id and a serial number, which grows with time.
 #pragma once
 
 #include <memory>
@@ -52,7 +52,7 @@ class JournalLink {
   void attach(const std::string& path, const JournalReference& reference, DiskCallback callback);
   // The next update of the metadata stores the position.
   void set_synced_position(uint64_t position) { reference_.synced_position = position; }
-  // Puts that position into the link's name.
+  // Gives the link a new name. Call it periodically.
   void update_name();
   // Seals the journal, so that its writer acknowledges nothing more, and reads it.
   void recover(DiskCallback callback);
@@ -79,6 +79,7 @@ class JournalLink {
   State state_ = State::kAbsent;
   JournalReference reference_;
   std::string name_;
+  uint64_t name_serial_ = 0;
   bool is_renaming_ = false;
   std::vector<std::string> inherited_names_;  // The links that an earlier process has left.
   DiskCallback on_attached_;

@@ -17,6 +17,8 @@ namespace {
 
 // The size of a LogSpan, in units of step_bytes.
 constexpr uint64_t kSpanStepCount = 4;
+// A repair is remembered until no chunk has been found damaged for this long.
+constexpr Duration kRepairLifetime = 60s;
 
 bool is_data_file(const std::string& name) {
   return is_segment_name(name) || name == kExtentFileName;
@@ -435,9 +437,9 @@ const char* Storage::find_removed_file() const {
 void Storage::schedule_file_check() {
   file_check_timer_.start_after(context_.options.scrub_interval, [this] {
     schedule_file_check();
+    journal_link_.update_name();
     if (context_.blocked_queue_count > 0) return;
     log_->check_files();
-    journal_link_.update_name();
     const Lsn lsn = std::min(persisted_lsn_, log_->get_synced_lsn());
     const bool has_new_lsn = lsn > stored_persisted_lsn_ &&
                              newest_segment_.log_id == store_->get_manifest().anchor.log_id;
@@ -462,6 +464,15 @@ void Storage::repair_chunk(uint32_t chunk_index, const Status& damage) {
   if (!image_.is_chunk_loaded(chunk_index)) return context_.handler.handle_storage_failure(damage);
   spdlog::warn("the next checkpoint rewrites a chunk from memory: chunk_index={}: {}", chunk_index,
                damage.message());
+  const TimePoint now = context_.scheduler.get_time();
+  if (now >= repair_expiry_time_) repair_counts_.clear();
+  repair_expiry_time_ = now + kRepairLifetime;
+  // The running checkpoint may precede the repair, and the next one includes it.
+  const uint64_t checkpoint_count = context_.statistics.checkpoint_count;
+  if (checkpoint_count >=
+      repair_counts_.try_emplace(chunk_index, checkpoint_count).first->second + 2) {
+    failed_repair_expiry_time_ = repair_expiry_time_;
+  }
   image_.mark_damaged(chunk_index);
   writer_->request_checkpoint();
   context_.handler.handle_storage_progress();
@@ -505,6 +516,10 @@ StorageStatistics Storage::get_statistics() const {
 
 bool Storage::is_checkpoint_due() const {
   return writer_ != nullptr && writer_->is_due() && !evictor_->is_running();
+}
+
+bool Storage::is_replay_too_long() const {
+  return writer_ != nullptr && writer_->is_replay_too_long();
 }
 
 bool Storage::is_checkpoint_running() const { return writer_ != nullptr && writer_->is_running(); }

@@ -5,6 +5,7 @@
 // equivalent to a process crash, and suppresses its callbacks.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/codec.h"
@@ -111,6 +112,8 @@ class Storage {
   // Cheap; poll it in handle_storage_progress. False while a checkpoint or an eviction runs.
   bool is_checkpoint_due() const;
   bool is_checkpoint_running() const;
+  // Returns whether the log after the checkpoint, or the total of its writes, exceeds its limit.
+  bool is_replay_too_long() const;
   // Starts a paced checkpoint. `snapshot` and the image must reflect exactly the records up to
   // get_log().get_last_lsn(), and the image every appended record whenever control is in the event
   // loop. Precondition: !is_checkpoint_running().
@@ -134,6 +137,10 @@ class Storage {
   // Returns whether damage that a CheckpointExport, a LogReader or the scrubber has found is being
   // repaired from memory, by a checkpoint. Start no export meanwhile.
   bool is_repairing() const;
+  // Returns whether a chunk has recently been damaged again after its repair.
+  bool has_failed_repair() const {
+    return context_.scheduler.get_time() < failed_repair_expiry_time_;
+  }
   // Lets the next checkpoint of a repair complete although its records are not persisted, for an
   // owner that cannot get them persisted first. truncate_log may then fail.
   void expedite_repair();
@@ -179,6 +186,10 @@ class Storage {
   // The callbacks of save_metadata whose values are durable.
   std::deque<Task> metadata_callbacks_;
   Timer metadata_timer_;
+  // By chunk index: the number of checkpoints when its repair was first requested.
+  std::map<uint32_t, uint64_t> repair_counts_;
+  TimePoint repair_expiry_time_ = TimePoint::min();
+  TimePoint failed_repair_expiry_time_ = TimePoint::min();
   JournalLink journal_link_{
       context_, [this](Task on_durable) { save_metadata(metadata_, std::move(on_durable)); }};
 

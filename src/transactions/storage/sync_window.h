@@ -56,10 +56,13 @@ class SyncWindow {
 
   // Returns a multiple of kDiskBlockBytes; 0 if the writer must sync first.
   uint64_t get_free_bytes(TimePoint now) const {
-    const double factor =
-        std::min(kMaxGrowthFactor, allowance_.get_window_time() / (1.0 * last_duration_));
-    const auto scaled_bytes = static_cast<uint64_t>(
+    const Duration allowed_time = allowance_.get_window_time() + fixed_latency_;
+    const double factor = std::min(kMaxGrowthFactor, allowed_time / (1.0 * last_duration_));
+    auto scaled_bytes = static_cast<uint64_t>(
         now - last_end_time_ > kSampleLifetime ? 0 : factor * static_cast<double>(last_bytes_));
+    // Otherwise the rounding below keeps a window of one block from growing.
+    if (scaled_bytes > last_bytes_)
+      scaled_bytes = std::max(scaled_bytes, last_bytes_ + kDiskBlockBytes);
     const uint64_t size = std::max(scaled_bytes, allowance_.get_min_window_bytes());
     return (size - std::min(size, written_bytes_)) / kDiskBlockBytes * kDiskBlockBytes;
   }
@@ -71,18 +74,23 @@ class SyncWindow {
   void record_sync(TimePoint end_time) {
     last_bytes_ = std::exchange(written_bytes_, 0);
     last_duration_ = std::max<Duration>(end_time - start_time_, 1ns);
+    fixed_latency_ = std::min(last_duration_,
+                              last_bytes_ <= kDiskBlockBytes ? kMaxFixedLatency : fixed_latency_);
     last_end_time_ = end_time;
   }
 
  private:
   static constexpr double kMaxGrowthFactor = 2;
   static constexpr Duration kSampleLifetime = 1s;
+  static constexpr Duration kMaxFixedLatency = BackgroundAllowance::kSlowSyncLatency;
 
   const BackgroundAllowance& allowance_;
   uint64_t written_bytes_ = 0;
   TimePoint start_time_;
   uint64_t last_bytes_ = 0;
   Duration last_duration_ = 1ns;
+  // The time of a window of one block, which a smaller window cannot save.
+  Duration fixed_latency_{};
   TimePoint last_end_time_;
 };
 

@@ -6,6 +6,7 @@
 // unmounts.
 //   latency <us>  sets the duration of a sync
 //   load_latency <us>  sets the duration of a read of the checkpoint's extents
+//   load_error <0|1>  sets whether reads of the checkpoint's extents fail with EIO
 //   stall         blocks syncs
 //   sync_error    syncs discard their data and fail with EIO
 //   full          writes and allocations fail with ENOSPC
@@ -38,6 +39,7 @@ using fault_disk::get_result;
 
 fault_disk::Disk disk;
 std::atomic<int64_t> load_latency_us = 0;
+std::atomic<bool> has_load_error = false;
 
 // The working directory is the backing directory.
 std::filesystem::path get_relative_path(const char* path) {
@@ -69,6 +71,7 @@ void add_file_operations(fuse_operations& operations) {
                        fuse_file_info* info) {
     if (path != nullptr && std::string_view(path).ends_with("/extents")) {
       std::this_thread::sleep_for(std::chrono::microseconds(load_latency_us));
+      if (has_load_error) return -EIO;
     }
     return get_result(pread(get_file(info)->descriptor, data, length, offset));
   };
@@ -150,6 +153,10 @@ void serve_commands() {
       int64_t microseconds = 0;
       std::cin >> microseconds;
       load_latency_us = microseconds;
+    } else if (command == "load_error") {
+      bool is_enabled = false;
+      std::cin >> is_enabled;
+      has_load_error = is_enabled;
     } else if (command == "sync") {
       disk.sync_all();
     } else {

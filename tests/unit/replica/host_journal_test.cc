@@ -299,6 +299,18 @@ SAFETY_RULE_TEST_F(JournalClusterTest, VoterNoticesADamagedLastFrame, SafetyRule
   EXPECT_EQ(read_counter(), expected_counter_);
 }
 
+TEST_F(JournalClusterTest, SealWaitsForDiskSpace) {
+  start_journaled_cluster();
+  get_follower().disk.get_options().truncation_needs_space = true;
+  get_follower().disk.set_full(true);
+  kill_proxy(get_follower());
+  world_.run_for(2s);
+  ASSERT_EQ(get_follower().fatal_error.message(), "");
+  get_follower().disk.set_full(false);
+  wait_until_healthy();
+  EXPECT_EQ(read_counter(), expected_counter_);
+}
+
 TEST_F(JournalClusterTest, ElectionReadsTheJournalOfAPausedProxy) {
   start_journaled_cluster();
   isolate_primary_from_lagging_follower();

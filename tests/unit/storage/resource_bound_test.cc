@@ -21,6 +21,32 @@ TEST_F(ResourceBoundTest, LargeWritesOfASmallRecordMakeACheckpointDue) {
   EXPECT_TRUE(replica_.storage->is_checkpoint_due());
 }
 
+TEST_F(ResourceBoundTest, LargeWritesOfSmallRecordsWaitForTheCheckpoint) {
+  replica_.append_write(kTestImageBytes, "x");
+  replica_.begin_checkpoint();
+  const Bytes zeros(kDiskBlockBytes, '\0');
+  for (uint64_t size = 0; size <= replica_.options.get_max_replay_bytes(); size += zeros.size()) {
+    replica_.storage->get_image().write(0, zeros);
+  }
+  EXPECT_THAT(replica_.storage->get_write_status(), HasError(StatusCode::kUnavailable, "lags"));
+}
+
+// A sync takes the same time for any size.
+TEST(CheckpointRateTest, WindowGrowsOnADiskWithAFixedLatency) {
+  for (const Duration latency : {10ms, 25ms, 50ms, 100ms}) {
+    SimulatedWorld world(1);
+    TestReplica replica(world, {});
+    ASSERT_THAT(replica.start(), IsOk());
+    replica.disk.get_options().sync_latency = {latency, latency};
+    replica.append_write(0, Bytes(4 << 20, 'x'));
+    replica.sync_log();
+    replica.sync_random_writes(3);
+    const WorldTime start_time = world.get_time();
+    replica.complete_checkpoint();
+    EXPECT_LT(world.get_time() - start_time, 100 * latency) << "latency_ms=" << latency / 1ms;
+  }
+}
+
 TEST(DeferredWritesTest, OverwritesDoNotAccumulate) {
   DeferredWrites writes;
   Bytes expected(8192, '\0');
