@@ -28,6 +28,8 @@ void fill_shared_fields(const Transaction& transaction, Prepare& prepare) {
                               !transaction.deferred_plan &&
                               ((prepare.is_update && step == ReservationStep::kNone) ||
                                transaction.participants.size() == 1);
+  prepare.is_durable_without_wait =
+      transaction.ack == Acknowledgment::kDurable && !prepare.await_persistence;
   prepare.arrival_timeout_us = get_arrival_timeout(transaction) / 1us;
   prepare.may_defer = should_defer_prepares(transaction);
   prepare.reservation_step = step;

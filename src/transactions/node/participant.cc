@@ -337,7 +337,8 @@ bool Participant::dispatch_client_message(InboundConnection& connection, ByteVie
         request_scheduler_.decode_queued_prepare(connection, {client_id, body.sequence});
         Request* request = executor_.get_requests().find_request({client_id, body.sequence});
         if (request == nullptr) return;
-        request->prepare.await_persistence = false;
+        request->prepare.is_durable_without_wait |=
+            std::exchange(request->prepare.await_persistence, false);
         replies_.expedite_vote(request->get_id(),
                                find_point_lsn(request->vector, context_.node_id));
       });

@@ -34,7 +34,7 @@ struct ParticipantStatistics {
   // The most commits that one failure undid.
   uint64_t max_rollback_depth = 0;
 
-  // From the arrival of a prepare to its reply, without and with Prepare::await_persistence.
+  // From the arrival of a prepare to its reply, by the acknowledgment mode of the call.
   LatencyHistogram early_latency;
   LatencyHistogram durable_latency;
   // From the first query of a resolver to its decision.

@@ -13,7 +13,7 @@ struct PrepareHead {
   auto get_fields() {
     return std::tie(sequence, start_time, timeout_us, unused, confirmation, participants, unused,
                     unused, unused, unused, unused, has_reservation_step, unused, unused, unused,
-                    unused, may_defer);
+                    unused, may_defer, unused);
   }
 
   uint64_t sequence = 0;

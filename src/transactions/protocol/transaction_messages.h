@@ -146,10 +146,13 @@ struct Prepare {
   bool reserves_only_queue_range = false;
   // The participant may answer Verdict::kReceived, and then runs the prepare only on RunPrepare.
   bool may_defer = false;
+  // Only for statistics: the call is durable, although await_persistence is false.
+  bool is_durable_without_wait = false;
   MINITX_COMPACT_FIELDS(sequence, start_time, timeout_us, await_persistence, confirmation,
                         participants, items, is_update, arrival_timeout_us, vector, substitutions,
                         reservation_step, reservation_queue, checked_voter_set_id,
-                        has_read_only_retry, reserves_only_queue_range, may_defer)
+                        has_read_only_retry, reserves_only_queue_range, may_defer,
+                        is_durable_without_wait)
 
   bool has_queued_step() const { return is_queued_step(reservation_step); }
 };

@@ -17,9 +17,10 @@ Priority get_queue_priority(const Request& waiter) {
 }
 
 ReplyTiming get_reply_timing(const Request& request, ParticipantStatistics& statistics) {
-  return {
-      request.prepare.await_persistence ? &statistics.durable_latency : &statistics.early_latency,
-      request.arrival_time};
+  const bool is_durable =
+      request.prepare.await_persistence || request.prepare.is_durable_without_wait;
+  return {is_durable ? &statistics.durable_latency : &statistics.early_latency,
+          request.arrival_time};
 }
 
 bool is_local_read(const Request& request) {
