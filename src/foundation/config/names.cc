@@ -72,4 +72,18 @@ std::string normalize_name(std::string_view name) {
   return composed_name ? reinterpret_cast<const char*>(composed_name.get()) : visible_name;
 }
 
+std::string fold_name(std::string_view name) {
+  const std::string normalized_name = normalize_name(name);
+  const auto replace_dash = [](int32_t code_point, void* /*data*/) {
+    return utf8proc_category(code_point) == UTF8PROC_CATEGORY_PD ? int32_t{'-'} : code_point;
+  };
+  uint8_t* buffer = nullptr;
+  utf8proc_map_custom(
+      reinterpret_cast<const uint8_t*>(normalized_name.c_str()), 0, &buffer,
+      static_cast<utf8proc_option_t>(UTF8PROC_NULLTERM | UTF8PROC_COMPOSE | UTF8PROC_CASEFOLD),
+      replace_dash, nullptr);
+  const std::unique_ptr<uint8_t, decltype(&std::free)> folded_name(buffer, std::free);
+  return folded_name ? reinterpret_cast<const char*>(folded_name.get()) : normalized_name;
+}
+
 }  // namespace minitx

@@ -23,5 +23,7 @@ Status validate_name(std::string_view kind, std::string_view name);
 // Returns one spelling for names that differ only in invisible characters, in spaces at their
 // ends, or in their Unicode composition.
 std::string normalize_name(std::string_view name);
+// Like normalize_name, but also ignores case, and the kind of each dash. Only for comparisons.
+std::string fold_name(std::string_view name);
 
 }  // namespace minitx

@@ -66,6 +66,23 @@ std::vector<HostLoad> get_host_loads(const std::vector<Host>& hosts, const Clust
   return loads;
 }
 
+// Gives zones with equal fold_name their first spelling, but keeps each that `config` already has.
+void unify_zones(const ClusterConfig& config, std::vector<Host>& hosts) {
+  absl::flat_hash_set<std::string> existing_zones;
+  absl::flat_hash_map<std::string, std::string> spellings;
+  for (const NodeConfig& node : config.nodes) {
+    for (const ReplicaConfig& replica : node.replicas) {
+      const auto [zone, is_new] = existing_zones.insert(normalize_name(replica.zone));
+      if (is_new) spellings.emplace(fold_name(*zone), *zone);
+    }
+  }
+  for (Host& host : hosts) {
+    host.zone = normalize_name(host.zone);
+    if (existing_zones.contains(host.zone)) continue;
+    host.zone = spellings.emplace(fold_name(host.zone), host.zone).first->second;
+  }
+}
+
 // Adds the index of the best host for a node's next replica to `chosen_indexes`. Among equal
 // hosts, a follower gets the first that is more than `rotation` hosts after the primary's.
 void choose_host(const std::vector<Host>& hosts, size_t rotation, std::vector<HostLoad>& loads,
@@ -148,8 +165,11 @@ AddressAllocator create_sequential_allocator(const ClusterConfig& config, uint16
     uint32_t& next_port = next_ports[address->host];
     next_port = std::max<uint32_t>(next_port, address->port + 1);
   }
-  return [next_ports, base_port](const std::string& host) mutable -> StatusOr<std::string> {
-    const uint32_t port = next_ports.try_emplace(host, base_port).first->second++;
+  return [next_ports, base_port, proxy_port = config.settings.proxy_port](
+             const std::string& host) mutable -> StatusOr<std::string> {
+    uint32_t& next_port = next_ports.try_emplace(host, base_port).first->second;
+    if (next_port == proxy_port) ++next_port;
+    const uint32_t port = next_port++;
     if (port <= UINT16_MAX) return join_address(host, port);
     return make_error(StatusCode::kInvalidArgument, "host {} has no port left above base_port={}",
                       host, base_port);
@@ -179,7 +199,9 @@ Status place_nodes(const PlacementOptions& options, const AddressAllocator& allo
                    ClusterConfig& config) {
   MINITX_RETURN_IF_ERROR(validate_options(options, config.nodes.size()));
   std::vector<Host> hosts = options.hosts;
-  for (Host& host : hosts) host.zone = normalize_name(host.zone);
+  unify_zones(config, hosts);
+  std::vector<Host> folded_hosts = hosts;
+  for (Host& host : folded_hosts) host.zone = fold_name(host.zone);
   std::vector<HostLoad> loads = get_host_loads(hosts, config);
   std::vector<std::vector<size_t>> host_indexes(options.node_count);
   for (size_t round = 0; round < options.replica_count; ++round) {
@@ -187,7 +209,7 @@ Status place_nodes(const PlacementOptions& options, const AddressAllocator& allo
       // The primaries of one host get different successors, which then share its failover.
       const size_t lap = (config.nodes.size() + index) / options.hosts.size();
       const size_t rotation = lap % std::max<size_t>(options.hosts.size() - 1, 1);
-      choose_host(hosts, rotation, loads, host_indexes[index]);
+      choose_host(folded_hosts, rotation, loads, host_indexes[index]);
     }
   }
   for (const std::vector<size_t>& indexes : host_indexes) {
@@ -209,7 +231,7 @@ std::vector<std::string> choose_manager_hosts(const std::vector<Host>& hosts, si
   absl::flat_hash_map<std::string, size_t> counts_by_zone;
   std::multimap<size_t, std::string> names_by_rank;
   for (const Host& host : hosts) {
-    names_by_rank.emplace(counts_by_zone[normalize_name(host.zone)]++, host.name);
+    names_by_rank.emplace(counts_by_zone[fold_name(host.zone)]++, host.name);
   }
   std::vector<std::string> names;
   for (const auto& [rank, name] : names_by_rank) {

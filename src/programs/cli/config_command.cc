@@ -1,6 +1,7 @@
 // minitx config: validates, updates and lists cluster.toml.
 #include "administration/administration_client.h"
 #include "cli/commands.h"
+#include "config/address.h"
 #include "config/cluster_file.h"
 #include "config/text.h"
 #include "server/process_filter.h"
@@ -42,11 +43,24 @@ Status print_unit_names(const ClusterConfig& config) {
   return write_output(names);
 }
 
+// The parser accepts such a file, so that its clients and `add-nodes --cancel` keep working.
+Status check_proxy_port(const ClusterConfig& config) {
+  for (const ClusterProcess& process : list_processes(config)) {
+    const uint16_t port = split_address(process.address)->port;
+    if (!config.settings.use_proxy || port != config.settings.proxy_port) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "proxy_port={} is the port of {}; choose one that no server has", port,
+                      process.get_name());
+  }
+  return {};
+}
+
 Status run_config(const ConfigOptions& options) {
   const std::string cluster_file = resolve_cluster_file(options.cluster_file);
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(cluster_file));
   if (options.should_update) return fetch_membership(config, cluster_file);
   if (options.prints_units) return print_unit_names(config);
+  MINITX_RETURN_IF_ERROR(check_proxy_port(config));
   fmt::print("{}", format_cluster_config(config, cluster_file));
   return {};
 }

@@ -122,5 +122,29 @@ TEST(PlacementTest, SkippedPortsAreNotAllocated) {
   EXPECT_EQ(*skip_ports(create_sequential_allocator(config), 9001)("second"), "second:9002");
 }
 
+TEST(PlacementTest, NewServerDoesNotGetTheProxyPort) {
+  ClusterConfig config{.managers = {{"host0:7400"}}, .settings = {.proxy_port = 7401}};
+  const AddressAllocator allocate_address = create_sequential_allocator(config);
+  EXPECT_EQ(*allocate_address("host0"), "host0:7402");
+  EXPECT_EQ(*allocate_address("host1"), "host1:7400");
+  EXPECT_EQ(*allocate_address("host1"), "host1:7402");
+}
+
+TEST(PlacementTest, ZonesThatDifferInCaseOrInADashAreOne) {
+  for (const char* spelling : {"Rack-\u00c4", "rack\u2013\u00e4"}) {
+    PlacementOptions options = make_options(4, 4, 8);
+    options.hosts[0].zone = "rack-\u00e4";
+    options.hosts[1].zone = spelling;
+    EXPECT_THAT(choose_manager_hosts(options.hosts, 3),
+                testing::ElementsAre("host0", "host2", "host3"));
+    const ClusterConfig config = *plan_test_cluster(options);
+    for (const NodeConfig& node : config.nodes) {
+      std::set<std::string> zones;
+      for (const ReplicaConfig& replica : node.replicas) zones.insert(replica.zone);
+      EXPECT_THAT(zones, testing::ElementsAre("rack-\u00e4", "zone2", "zone3"));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace minitx
