@@ -121,25 +121,30 @@ ProcessLauncher::ProcessLauncher(std::string cluster_file, const ClusterConfig& 
   }
 }
 
-Status ProcessLauncher::start_stopped_processes() {
-  if (config_.settings.use_proxy && proxy_.pid == 0) MINITX_RETURN_IF_ERROR(start_proxy());
+void ProcessLauncher::start_stopped_processes() {
+  if (config_.settings.use_proxy && proxy_.pid == 0) start_proxy();
   for (size_t index = 0; index < children_.size(); ++index) {
     if (children_[index].pid == 0 && !find_process_id(processes_[index])) {
-      MINITX_RETURN_IF_ERROR(spawn_child(children_[index]));
+      start_child(children_[index]);
     }
   }
-  return {};
 }
 
 // Servers that started before the proxy would open direct connections, and replace them later.
-Status ProcessLauncher::start_proxy() {
+void ProcessLauncher::start_proxy() {
   const Clock::time_point deadline = Clock::now() + kProxyStartTimeout;
   while (!find_proxy_process_id(config_) && proxy_.failure.empty() && Clock::now() < deadline) {
-    if (proxy_.pid == 0) MINITX_RETURN_IF_ERROR(spawn_child(proxy_));
+    if (proxy_.pid == 0) start_child(proxy_);
     std::this_thread::sleep_for(kProxyPollInterval);
     check_child(proxy_);
   }
-  return {};
+}
+
+void ProcessLauncher::start_child(Child& child) const {
+  if (!child.failure.empty()) return;
+  if (const Status status = spawn_child(child); !status.ok()) {
+    child.failure = fmt::format("{} did not start: {}", child.name, status.message());
+  }
 }
 
 Status ProcessLauncher::spawn_child(Child& child) const {
@@ -189,14 +194,17 @@ Status ProcessLauncher::check_started_processes() {
     if (!child.failure.empty()) failures.push_back(child.failure);
   }
   // Another command may have started a proxy at the same time.
-  if (failures.empty() && !proxy_.failure.empty() && !find_proxy_process_id(config_)) {
-    return {StatusCode::kUnavailable, proxy_.failure};
+  const bool has_proxy_failed = !proxy_.failure.empty() && !find_proxy_process_id(config_);
+  if (failures.empty()) {
+    return has_proxy_failed ? Status(StatusCode::kUnavailable, proxy_.failure) : Status();
   }
-  if (failures.empty()) return {};
   const size_t failure_count = failures.size();
   failures.resize(std::min(failure_count, kMaxReportedFailureCount));
+  if (has_proxy_failed) failures.push_back(proxy_.failure);
+  const size_t attempt_count = std::ranges::count_if(
+      children_, [](const Child& child) { return child.pid != 0 || !child.failure.empty(); });
   return make_error(StatusCode::kUnavailable, "{} of {} processes failed to start\n{}",
-                    failure_count, get_started_count(), fmt::join(failures, "\n"));
+                    failure_count, attempt_count, fmt::join(failures, "\n"));
 }
 
 size_t ProcessLauncher::get_started_count() const {

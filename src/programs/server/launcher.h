@@ -21,8 +21,8 @@ class ProcessLauncher {
 
   // Starts the proxy and then each process that is not running, at most once. Call it repeatedly: a
   // process that was just killed still looks running for a moment.
-  Status start_stopped_processes();
-  // Collects the started processes that have exited, and returns an error that quotes their logs.
+  void start_stopped_processes();
+  // Returns an error that names the processes that did not start or have exited, with the causes.
   Status check_started_processes();
 
   // Does not count the proxy.
@@ -40,7 +40,8 @@ class ProcessLauncher {
     std::string failure;
   };
 
-  Status start_proxy();
+  void start_proxy();
+  void start_child(Child& child) const;
   Status spawn_child(Child& child) const;
   static void check_child(Child& child);
 

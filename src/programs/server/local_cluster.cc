@@ -271,7 +271,7 @@ StatusOr<size_t> start_local_processes(const std::string& cluster_file, const Cl
   Clock::time_point progress_time = Clock::now() + kProgressInterval;
   Clock::time_point settle_deadline = Clock::now() + kSettleTimeout;
   while (true) {
-    MINITX_RETURN_IF_ERROR(launcher.start_stopped_processes());
+    launcher.start_stopped_processes();
     std::this_thread::sleep_for(kPollInterval);
     const Readiness readiness = monitor.poll_readiness(launcher.get_remaining_processes());
     const Status failures = launcher.check_started_processes();
