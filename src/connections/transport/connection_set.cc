@@ -171,7 +171,9 @@ void ConnectionSet::close_largest_connections() {
     oversized_bytes = std::max(oversized_bytes, connection->get_oversized_reply_bytes());
   }
   // A cached buffer can have twice the size of its message.
-  const size_t max_bytes = limits_.max_buffer_bytes + 2 * oversized_bytes;
+  // The smallest message occupies a chunk, and a server may send one on every connection at once.
+  const size_t min_bytes = 2 * kPooledChunkBytes * connections_.size();
+  const size_t max_bytes = std::max(limits_.max_buffer_bytes, min_bytes) + 2 * oversized_bytes;
   if (get_buffer_bytes() <= max_bytes) return;
   std::vector<std::pair<size_t, ConnectionId>> sizes;
   size_t accepted_bytes = 0;

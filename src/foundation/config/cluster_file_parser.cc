@@ -75,6 +75,8 @@ class ClusterFileParser {
  private:
   static constexpr Duration kMinDurationSetting = std::chrono::milliseconds(10);
   static constexpr uint64_t kMinSizeSetting = uint64_t{64} << 10;
+  // Servers send each other messages of 256 KiB, whose buffers can have twice that size.
+  static constexpr uint64_t kMinBufferSetting = uint64_t{1} << 20;
 
   [[noreturn]] static void fail(const toml::node& value, const std::string& message) {
     throw toml::parse_error(message.c_str(), value.source());
@@ -173,9 +175,10 @@ class ClusterFileParser {
       value = node.as_boolean()->get();
     } else if (is_size_setting(key)) {
       value = get_size(table, key);
-      if (value < kMinSizeSetting) {
+      const uint64_t min_bytes = key == "max_buffer_bytes" ? kMinBufferSetting : kMinSizeSetting;
+      if (value < min_bytes) {
         fail(node, fmt::format("{}={} is below the minimum of {}", key, format_size(value),
-                               format_size(kMinSizeSetting)));
+                               format_size(min_bytes)));
       }
     } else {
       value = get_integer(table, key, std::numeric_limits<Value>::max());

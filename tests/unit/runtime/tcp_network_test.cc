@@ -149,6 +149,19 @@ TEST_P(TransportTest, ClosesTheLargestConnectionAtTheMemoryLimit) {
   EXPECT_TRUE(is_echoed(small_client));
 }
 
+TEST_P(TransportTest, SmallMessagesOnManyConnectionsCloseNone) {
+  NetworkOptions server_options = options_;
+  server_options.limits.max_buffer_bytes = kMebibyte;
+  start_server(server_options);
+  std::vector<Endpoint*> clients;
+  for (int count = 0; count < 100; ++count) {
+    clients.push_back(&connect_client(options_, address_));
+    ASSERT_TRUE(is_echoed(*clients.back()));
+  }
+  for (Endpoint& endpoint : accepted_) endpoint.send_message("ping");
+  for (Endpoint* client : clients) ASSERT_TRUE(is_echoed(*client));
+}
+
 TEST_F(EchoTest, ReportsACloseThatArrivesTogetherWithTheLastMessage) {
   on_server_message_ = nullptr;
   start_server({});
