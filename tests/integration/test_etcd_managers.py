@@ -1,6 +1,7 @@
 """Three managers on a real three-member etcd."""
 
 import base64
+import contextlib
 import fcntl
 import http.client
 import json
@@ -459,3 +460,38 @@ def test_salvage_reads_the_evidence_in_etcd(cluster, etcd_members):
         member.wait()
     assert "--without etcd" in cluster.run("salvage", "--dry-run", check=False).stderr
     cluster.run("salvage", "--dry-run", "--without", "etcd")
+
+
+def test_status_reports_a_standby_that_may_not_write(allocate_cluster, hosts, etcd_members):
+    def post_request(path, body):
+        with contextlib.closing(http.client.HTTPConnection(hosts[0], 7379, timeout=60)) as etcd:
+            etcd.request("POST", f"/v3/auth/{path}", json.dumps(body))
+            assert etcd.getresponse().status == 200
+
+    def write_user(directory, name):
+        (directory / "credentials/etcd_user").write_text(f"{name}:password")
+        (directory / "credentials/etcd_user").chmod(0o600)
+
+    cluster = start_on_hosts(allocate_cluster(), hosts, "--tls",
+                             "--etcd", f"http://{hosts[0]}:7379")
+    cluster.stop()
+    for name in ("root", "reader"):
+        post_request("user/add", {"name": name, "password": "password"})
+        post_request("role/add", {"name": name})
+        post_request("user/grant", {"user": name, "role": name})
+    # The keys from "/" to "0".
+    permission = {"permType": "READ", "key": "Lw==", "range_end": "MA=="}
+    post_request("role/grant", {"name": "reader", "perm": permission})
+    post_request("enable", {})
+    write_user(cluster.directory, "root")
+    cluster.start("--manager", 0)
+    standby_directory = cluster.directory / "standby"
+    shutil.copytree(cluster.directory / "credentials", standby_directory / "credentials")
+    shutil.copy(cluster.cluster_file, standby_directory)
+    write_user(standby_directory, "reader")
+    with run_in_background(MINITX, "manager", "--manager", 2, "--cluster", standby_directory):
+        # A takeover would also show the error, but only without a leader.
+        wait_until(lambda: any(
+            problem["cause"].startswith("the manager cannot use etcd")
+            and "permission denied" in problem["cause"]
+            for problem in cluster.get_status()["problems"]), "the etcd error")

@@ -166,3 +166,29 @@ def test_rollback_on_the_crashed_node_alone_is_counted(cluster, exporter_address
             f"http://{exporter_address}/metrics")[1], "the next poll")
         sample = f'\nminitx_last_rollback_epoch{{node="0"}} {rollback_epoch}\n'
         wait_until(lambda: sample in fetch_url(f"http://{exporter_address}/metrics")[1], sample)
+
+
+def test_exporter_forgets_canceled_nodes(start_cluster):
+    cluster = start_cluster(1, 1)
+    cluster.run("add-nodes", "--nodes", 1, "--no-start")
+    address = f"{reserve_hosts(1)[0]}:9740"
+    with run_in_background(MINITX, "exporter", "--cluster", cluster.directory, "--listen", address):
+        wait_until(lambda: "1/2 nodes" in fetch_url(f"http://{address}/ready")[1], "the plan")
+        cluster.run("add-nodes", "--cancel")
+        wait_until(lambda: fetch_url(f"http://{address}/ready")[0] == 200, "readiness")
+
+
+@pytest.mark.parametrize("replica_count", [1])
+def test_durable_reads_of_several_nodes_are_labeled_durable(cluster, exporter_address):
+    def count_requests(ack):
+        pattern = rf'^minitx_request_duration_seconds_count{{.*ack="{ack}"}} (\d+)$'
+        text = fetch_url(f"http://{exporter_address}/metrics")[1]
+        return sum(map(int, re.findall(pattern, text, re.MULTILINE)))
+
+    transaction = minitx.Minitransaction()
+    for node_id in (0, 1):
+        transaction.read(node_id, 0, 8)
+    with minitx.connect(cluster.cluster_file) as client:
+        client.create_session().execute(transaction, ack="durable")
+    wait_until(lambda: count_requests("early") + count_requests("durable") >= 2, "both samples")
+    assert count_requests("early") == 0

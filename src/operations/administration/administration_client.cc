@@ -76,6 +76,8 @@ namespace {
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kDiscoveryInterval = 1s;
 constexpr Duration kLookupTimeout = 30s;
+// One failed probe may be due to a lost packet or to a busy host.
+constexpr size_t kLinkProbeAttemptCount = 2;
 
 std::vector<std::pair<NodeId, std::string>> list_replica_addresses(const ClusterConfig& config,
                                                                    NodeId first_node_id = 0) {
@@ -102,22 +104,54 @@ void describe_unlisted_node(NodeStatus& node) {
 }
 
 void derive_node_status(NodeStatus& node) {
-  size_t current_count = 0;
   for (const ReplicaStatus& replica : node.replicas) {
     node.ballot = std::max(node.ballot, replica.ballot);
-    current_count += is_current(replica);
   }
-  const bool is_serving = find_primary(node) != nullptr;
-  node.is_available = is_serving && is_majority(current_count, node.replicas.size());
+  const size_t follower_count =
+      std::ranges::count_if(node.replicas, [&](const ReplicaStatus& replica) {
+        return is_following(replica) && replica.ballot == node.ballot;
+      });
+  const ReplicaStatus* primary = find_primary(node);
+  const bool is_serving = primary != nullptr;
+  node.is_available =
+      is_serving && is_current(*primary) && is_majority(follower_count + 1, node.replicas.size());
   if (!node.is_available) {
     node.wait_kind = is_serving ? WaitKind::kNoFollowers : WaitKind::kElection;
     node.wait_reason = is_serving ? "the primary lacks a majority"
                                   : "no primary, and no manager is running to elect one";
-  } else if (find_primary(node)->is_commit_stalled) {
+  } else if (primary->is_commit_stalled) {
     node.is_available = false;
     node.wait_kind = WaitKind::kCommitStall;
     node.wait_reason = kCommitStallReason;
   }
+}
+
+// Returns whether the node may commit through replicas that the leader does not reach.
+bool may_serve_without_leader(const NodeStatus& node) {
+  return !node.is_available && node.wait_kind != WaitKind::kDataLoss &&
+         std::ranges::count(node.replicas, ReplicaRole::kDown, &ReplicaStatus::role) != 0;
+}
+
+// A node of up to two replicas has no failover. Any other problem would also fail the probes.
+bool should_probe_links(const NodeStatus& node) {
+  return node.is_available && node.replicas.size() > 2 &&
+         std::ranges::all_of(node.replicas, [](const ReplicaStatus& replica) {
+           return is_current(replica) && replica.problem.empty();
+         });
+}
+
+// Adopts the replicas' own `answers` if they prove that the node commits. Returns whether it does.
+bool adopt_serving_replicas(std::span<const ReplicaStatus> answers, NodeStatus& node) {
+  NodeStatus surveyed{.config = node.config,
+                      .claimed_lost_lsn = node.claimed_lost_lsn,
+                      .replicas = {answers.begin(), answers.end()}};
+  derive_node_status(surveyed);
+  if (!surveyed.is_available) return false;
+  for (size_t index = 0; index < answers.size(); ++index) {
+    surveyed.replicas[index].is_excluded = node.replicas[index].is_excluded;
+  }
+  node = std::move(surveyed);
+  return true;
 }
 
 }  // namespace
@@ -185,6 +219,81 @@ ClusterReport AdministrationClient::get_cluster_report() {
                                                          get_statistic(replica, "failure_epoch"));
   }
   return report;
+}
+
+ClusterReport AdministrationClient::get_availability_report() {
+  ClusterReport report = get_cluster_report();
+  std::vector<NodeId> node_ids;
+  std::vector<std::pair<NodeId, std::string>> targets;
+  for (NodeId node_id = 0; node_id < report.status.nodes.size() && report.has_leader(); ++node_id) {
+    const NodeStatus& node = report.status.nodes[node_id];
+    if (node.wait_kind == WaitKind::kNotJoined || !may_serve_without_leader(node)) continue;
+    node_ids.push_back(node_id);
+    for (const ReplicaConfig& replica : node.config.replicas) {
+      targets.emplace_back(node_id, replica.address);
+    }
+  }
+  const std::vector<ReplicaStatus> replicas = poll_replicas(targets);
+  std::span answers(replicas);
+  for (const NodeId node_id : node_ids) {
+    NodeStatus& node = report.status.nodes[node_id];
+    if (adopt_serving_replicas(answers.first(node.replicas.size()), node)) {
+      report.unsupervised_node_ids.push_back(node_id);
+    }
+    answers = answers.subspan(node.replicas.size());
+  }
+  return report;
+}
+
+ClusterReport AdministrationClient::get_health_report() {
+  ClusterReport report = get_availability_report();
+  if (report.status.manager_count != 0) check_manager_disks(report);
+  probe_follower_links(report);
+  return report;
+}
+
+void AdministrationClient::check_manager_disks(ClusterReport& report) {
+  loop_->read_clock();
+  const Hello hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kConsensus};
+  std::vector<std::string>& lagging_managers = report.status.lagging_managers;
+  std::vector<std::string> addresses;
+  Exchanges exchanges;
+  for (const ManagerStatus& manager : report.managers) {
+    if (manager.role == ManagerRole::kDown ||
+        std::ranges::count(lagging_managers, manager.address) != 0) {
+      continue;
+    }
+    addresses.push_back(manager.address);
+    exchanges.push_back(std::make_unique<Exchange>(*network_, manager.address, hello,
+                                                   encode(CheckManagerDisk::kType),
+                                                   CheckManagerDisk::kType));
+  }
+  wait_for_exchanges(exchanges);
+  for (size_t index = 0; index < exchanges.size(); ++index) {
+    if (!exchanges[index]->is_finished()) lagging_managers.push_back(addresses[index]);
+  }
+}
+
+void AdministrationClient::probe_follower_links(ClusterReport& report) {
+  std::vector<std::pair<NodeId, std::string>> targets;
+  for (NodeId node_id = 0; node_id < report.status.nodes.size(); ++node_id) {
+    const NodeStatus& node = report.status.nodes[node_id];
+    if (!should_probe_links(node)) continue;
+    for (size_t index = 0; index < node.replicas.size(); ++index) {
+      if (node.replicas[index].role != ReplicaRole::kFollower) continue;
+      targets.emplace_back(node_id, node.config.replicas[index].address);
+    }
+  }
+  for (size_t attempt = 0; attempt < kLinkProbeAttemptCount; ++attempt) {
+    const std::vector<ReplicaStatus> answers = call_replicas(targets, encode(ProbeLinks::kType));
+    report.link_problems.clear();
+    for (size_t index = 0; index < targets.size(); ++index) {
+      if (answers[index].role == ReplicaRole::kDown || answers[index].problem.empty()) continue;
+      report.link_problems[targets[index].second] = answers[index].problem;
+    }
+    std::erase_if(
+        targets, [&](const auto& target) { return !report.link_problems.contains(target.second); });
+  }
 }
 
 ClusterReport AdministrationClient::poll_managers() {

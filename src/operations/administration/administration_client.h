@@ -36,6 +36,10 @@ struct ClusterReport {
   // Without a leading manager, this is assembled from the replicas' own answers.
   ClusterStatus status;
   std::vector<ManagerStatus> managers;
+  // The nodes that commit, although the leader reaches too few of their replicas to know that.
+  std::vector<NodeId> unsupervised_node_ids;
+  // The answers to ProbeLinks that name a problem, by the follower's address.
+  std::map<std::string, std::string> link_problems;
 
   bool has_leader() const { return !status.manager_address.empty(); }
 };
@@ -69,6 +73,11 @@ class AdministrationClient {
   // Asks the managers and, if none leads, every replica. Each step waits up to kStatusTimeout,
   // after its name lookups.
   ClusterReport get_cluster_report();
+  // Like get_cluster_report, but also asks the replicas of each node that the leader cannot judge.
+  ClusterReport get_availability_report();
+  // Like get_availability_report, but also tests what only a failover would use: the managers'
+  // disks, and the links of the followers.
+  ClusterReport get_health_report();
   // Asks only the managers: `status` is empty if none leads.
   ClusterReport poll_managers();
   // Asks the given replicas in parallel. One that does not answer has ReplicaRole::kDown.
@@ -103,6 +112,8 @@ class AdministrationClient {
 
   std::vector<ReplicaStatus> call_replicas(
       const std::vector<std::pair<NodeId, std::string>>& node_ids_and_addresses, ByteView request);
+  void check_manager_disks(ClusterReport& report);
+  void probe_follower_links(ClusterReport& report);
   void discover_managers();
   void adopt_node(NodeId node_id, NodeConfig& node);
   void adopt_membership(Membership& membership);

@@ -10,6 +10,7 @@
 #include "config/cluster_process.h"
 #include "config/text.h"
 #include "config/units.h"
+#include "control/quorum.h"
 #include "control/replacement_rule.h"
 
 namespace minitx {
@@ -98,6 +99,22 @@ void find_manager_problems(const ClusterReport& report, std::vector<Problem>& pr
   }
 }
 
+// Returns whether a leader could store a new ballot.
+bool can_store_state(const ClusterReport& report) {
+  const size_t manager_count = report.status.manager_count;
+  const size_t lagging_count = std::min(report.status.lagging_managers.size(), manager_count);
+  return report.has_leader() &&
+         (manager_count == 0 || is_majority(manager_count - lagging_count, manager_count));
+}
+
+Problem describe_unsupervised_nodes(const ClusterReport& report) {
+  return {"manager " + report.status.manager_address,
+          fmt::format("does not reach the replicas of serving nodes, so their failovers wait: "
+                      "node_count={} first_node_id={}",
+                      report.unsupervised_node_ids.size(), report.unsupervised_node_ids.front()),
+          "wait a few seconds; then repair the network between this manager and the replicas"};
+}
+
 Problem describe_claimed_loss(NodeId node_id, const NodeStatus& node) {
   return {fmt::format("node {}", node_id),
           fmt::format("a client reports data loss that no server confirms: persisted_lsn={:#x}",
@@ -150,6 +167,11 @@ ClusterHealth assess_health(const ClusterReport& report) {
     health.running_manager_count += manager.role != ManagerRole::kDown;
   }
   find_manager_problems(report, health.problems);
+  if (!report.unsupervised_node_ids.empty()) {
+    health.problems.push_back(describe_unsupervised_nodes(report));
+  }
+  health.can_fail_over = can_store_state(report) && report.unsupervised_node_ids.empty() &&
+                         report.link_problems.empty();
 
   HostStates hosts = get_host_states(report);
   for (const auto& [name, host] : hosts) {
@@ -184,6 +206,12 @@ ClusterHealth assess_health(const ClusterReport& report) {
               {node_id, index, config.address, config.data_directory}, node.replicas[index],
               node.replicas.size() > 1 && is_replaceable(report, node_id, index))) {
         replica_problems.push_back(*std::move(problem));
+      }
+      if (const auto link = report.link_problems.find(config.address);
+          link != report.link_problems.end()) {
+        replica_problems.push_back(
+            {ClusterProcess{node_id, index, config.address}.get_name(), link->second,
+             "repair the network between these replicas before you stop their primary"});
       }
     }
   }

@@ -21,6 +21,8 @@ struct ClusterHealth {
   // Primaries and followers.
   size_t current_replica_count = 0;
   size_t running_manager_count = 0;
+  // No known problem would delay the failover of an available node.
+  bool can_fail_over = false;
   // The most severe first. A host whose replicas are all down is one problem.
   std::vector<Problem> problems;
 };

@@ -30,13 +30,15 @@ constexpr Duration kMinPollInterval = 200ms;
 class ReportCache {
  public:
   ReportCache(std::string cluster_file, std::unique_ptr<AdministrationClient> client)
-      : cluster_file_(std::move(cluster_file)), client_(std::move(client)) {}
+      : cluster_file_(std::move(cluster_file)),
+        file_config_(client->get_config()),
+        client_(std::move(client)) {}
 
   std::shared_ptr<const ClusterReport> get_report() {
     const std::lock_guard lock(mutex_);
     if (report_ == nullptr || Clock::now() - poll_time_ >= kMinPollInterval) {
-      reload_managers();
-      report_ = std::make_shared<ClusterReport>(client_->get_cluster_report());
+      reload_cluster_file();
+      report_ = std::make_shared<ClusterReport>(client_->get_health_report());
       poll_time_ = Clock::now();
     }
     return report_;
@@ -45,20 +47,24 @@ class ReportCache {
  private:
   using Clock = std::chrono::steady_clock;
 
-  // Keeps the current list while the file is unreadable, as during an edit.
-  void reload_managers() {
+  // Keeps the current processes while the file is unreadable, as during an edit.
+  void reload_cluster_file() {
     StatusOr<ClusterConfig> config = load_cluster_config(cluster_file_);
-    if (!config.ok() || list_manager_addresses(config->managers) ==
-                            list_manager_addresses(client_->get_config().managers)) {
+    if (!config.ok() || (list_manager_addresses(config->managers) ==
+                             list_manager_addresses(file_config_.managers) &&
+                         encode(config->nodes) == encode(file_config_.nodes))) {
       return;
     }
-    if (auto client = AdministrationClient::create(*std::move(config)); client.ok()) {
+    if (auto client = AdministrationClient::create(*config); client.ok()) {
       client_ = *std::move(client);
+      file_config_ = *std::move(config);
     }
   }
 
   std::mutex mutex_;
   const std::string cluster_file_;
+  // As client_ received it. That also follows the managers' membership.
+  ClusterConfig file_config_;
   std::unique_ptr<AdministrationClient> client_;
   std::shared_ptr<const ClusterReport> report_;
   Clock::time_point poll_time_;

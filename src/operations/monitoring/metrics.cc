@@ -6,6 +6,8 @@
 #include <limits>
 #include <map>
 
+#include "administration/health.h"
+
 namespace minitx {
 namespace {
 
@@ -157,6 +159,9 @@ void add_node_metrics(NodeId node_id, const NodeStatus& node, MetricSet& metrics
 
 std::string format_metrics(const ClusterReport& report) {
   MetricSet metrics;
+  const ClusterHealth health = assess_health(report);
+  metrics.add_value("problems", "Problems that minitx status reports", {}, health.problems.size());
+  metrics.add_value("failover_ready", "Whether a failover could start", {}, health.can_fail_over);
   metrics.add_value("failure_epoch", "Entries in the failure log", {}, report.status.failure_epoch);
   for (const ManagerStatus& manager : report.managers) {
     const Labels labels = {{"address", manager.address}};

@@ -105,7 +105,7 @@ Status run_up(const CLI::App& command, const LifecycleOptions& options) {
                           start_local_processes(cluster_file, config, processes, options.timeout));
 
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(config));
-  const ClusterReport report = client->get_cluster_report();
+  const ClusterReport report = client->get_health_report();
   fmt::print("started {} of {}\n{}", format_count(started_count, "process"),
              escape_text(cluster_file), format_health(report, assess_health(report), 0));
   return {};

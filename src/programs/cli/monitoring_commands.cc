@@ -23,11 +23,11 @@ struct MonitoringOptions {
 Status run_top(const MonitoringOptions& options) {
   using Clock = std::chrono::steady_clock;
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(options.cluster_file));
-  ClusterReport previous = client->get_cluster_report();
+  ClusterReport previous = client->get_availability_report();
   Clock::time_point previous_time = Clock::now();
   for (uint64_t index = 0; options.screen_count == 0 || index < options.screen_count; ++index) {
     std::this_thread::sleep_until(previous_time + options.interval);
-    ClusterReport current = client->get_cluster_report();
+    ClusterReport current = client->get_availability_report();
     const Clock::time_point now = Clock::now();
     const char* separator = isatty(STDOUT_FILENO) == 1 ? kClearScreen : index == 0 ? "" : "\n";
     MINITX_RETURN_IF_ERROR(write_output(

@@ -101,7 +101,7 @@ void print_replica_table(const ClusterStatus& status) {
 
 Status run_status(const StatusOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(options.cluster_file));
-  const ClusterReport report = client->get_cluster_report();
+  const ClusterReport report = client->get_health_report();
   const ClusterHealth health = assess_health(report);
   if (options.prints_json) {
     fmt::print("{}\n", describe_cluster(client->get_config(), report, health)

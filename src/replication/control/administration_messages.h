@@ -48,6 +48,22 @@ struct CheckNodeSize {
   MINITX_FIELDS(size_bytes)
 };
 
+// To a replica, which connects to the other replicas of its node. Answered by ReplicaStatusReply,
+// whose `problem` names those that did not answer within kLinkProbeTimeout, or is empty.
+struct ProbeLinks {
+  static constexpr MessageType kType = 215;
+  MINITX_FIELDS()
+};
+
+inline constexpr Duration kLinkProbeTimeout = std::chrono::milliseconds(1500);
+
+// To any manager that does not use etcd, with ConnectionPurpose::kConsensus. It returns the message
+// once a write of its state has succeeded, or at once if one just has.
+struct CheckManagerDisk {
+  static constexpr MessageType kType = 216;
+  MINITX_FIELDS()
+};
+
 // To the manager, which first polls every replica. Answered by ClusterStatus.
 struct GetClusterStatus {
   static constexpr MessageType kType = 194;

@@ -159,6 +159,10 @@ bool ReplicatedStateStore::handle_first_message(NewConnectionIterator connection
       handle_write();
       return true;
     }
+  } else if (decode_message<CheckManagerDisk>(message) && consensus_) {
+    connection->awaits_disk_check = !copy_.check_disk();
+    if (!connection->awaits_disk_check) channel.send(CheckManagerDisk{});
+    return true;
   }
   if (!status.ok()) send_refusal(channel.get_connection(), status);
   return false;
@@ -198,6 +202,11 @@ Status ReplicatedStateStore::admit_peer(uint64_t index, const ManagerList& list,
 
 void ReplicatedStateStore::handle_write() {
   if (consensus_) consensus_->schedule_step();
+  for (NewConnection& connection : new_connections_) {
+    if (std::exchange(connection.awaits_disk_check, false)) {
+      connection.channel->send(CheckManagerDisk{});
+    }
+  }
   if (!copy_.is_stored()) return;
   restart_consensus();
   for (NewConnection& connection : new_connections_) {

@@ -56,6 +56,7 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
     std::optional<MessageChannel> channel;
     // The addresses of a SetManagers that is not answered yet.
     std::vector<std::string> requested_addresses;
+    bool awaits_disk_check = false;
   };
   using NewConnectionIterator = std::list<NewConnection>::iterator;
 

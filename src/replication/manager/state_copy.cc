@@ -17,6 +17,7 @@ constexpr char kPromiseKey[] = "promised_term";
 constexpr char kEvidenceKey[] = "displaced_evidence";
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kWriteTimeout = 2s;
+constexpr Duration kMinDiskCheckInterval = 1s;
 
 // How version 0.3.0 stored a list that differed from that of cluster.toml.
 struct AddressOverride {
@@ -102,6 +103,14 @@ bool StateCopy::has_disk_fault() const {
          (is_writing_ && scheduler_.get_time() - write_start_time_ > kWriteTimeout);
 }
 
+bool StateCopy::check_disk() {
+  if (!has_write_failed_ && scheduler_.get_time() < write_success_time_ + kMinDiskCheckInterval) {
+    return true;
+  }
+  if (!is_writing_) store_value(kPositionKey, encode(position_));
+  return false;
+}
+
 void StateCopy::apply_update(StatePosition position, StateValues values, bool is_snapshot) {
   if (is_snapshot) {
     for (const auto& [key, value] : values_) values.try_emplace(key);
@@ -153,6 +162,7 @@ void StateCopy::start_write() {
                             stored_position_ = position;
                             stored_promise_ = term;
                             has_write_failed_ = false;
+                            write_success_time_ = scheduler_.get_time();
                             is_writing_ = false;
                             start_write();
                             on_progress_();

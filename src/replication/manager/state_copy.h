@@ -37,6 +37,9 @@ class StateCopy {
   bool has_disk_fault() const;
   bool is_stored() const { return !is_writing_ && pending_changes_.empty(); }
 
+  // Returns whether a recent write has succeeded. Otherwise starts one that changes nothing.
+  bool check_disk();
+
   // If `is_snapshot`, removes the values that are not in `values`.
   void apply_update(StatePosition position, StateValues values, bool is_snapshot);
   // These three values are not replicated.
@@ -68,6 +71,7 @@ class StateCopy {
   bool is_writing_ = false;
   bool has_write_failed_ = false;
   TimePoint write_start_time_;
+  TimePoint write_success_time_ = TimePoint::min();
   Timer retry_timer_;
 };
 

@@ -12,6 +12,9 @@ namespace {
 // Only on etcd, and no part of ClusterState. While the leader is isolated, its value is
 // count_majority_nodes of the attached replicas, in decimal. Otherwise it is empty.
 constexpr char kIsolatedKey[] = "isolated";
+constexpr Duration kWriteCheckInterval = 5s;
+// No state reaches this version.
+constexpr uint64_t kUnreachableVersion = INT64_MAX;
 
 // Counts the nodes with a majority of replicas that satisfy `is_connected(node_id, index)`.
 size_t count_majority_nodes(const Membership& membership,
@@ -66,9 +69,10 @@ void StateKeeper::run_when_stored(Task task) {
 void StateKeeper::watch_leader() {
   store_.load_version([this](StatusOr<uint64_t> version) {
     if (!version.ok()) return retry_after_error(version.status());
-    store_error_ = {};
+    store_error_ = write_check_error_;
     const bool is_takeover_requested = std::exchange(is_takeover_requested_, false);
-    if (*version != version_) {
+    const bool has_leader_written = *version != version_;
+    if (has_leader_written) {
       version_ = *version;
       version_time_ = scheduler_.get_time();
       awaits_initial_membership_ = false;
@@ -77,8 +81,21 @@ void StateKeeper::watch_leader() {
       return load_state();
     }
     if (is_takeover_requested) return replace_isolated_leader();
+    if (has_leader_written && scheduler_.get_time() >= write_check_time_) return check_write();
     timer_.start_after(options_.leader_renewal_interval, [this] { watch_leader(); });
   });
+}
+
+// A standby otherwise only reads. etcd checks the permission for a write before the comparison.
+void StateKeeper::check_write() {
+  store_.compare_and_swap(
+      kUnreachableVersion, {{kIsolatedKey, ""}}, [this](const StatusOr<uint64_t>& version) {
+        if (is_stopped_) return;
+        const bool may_write = version.status().code() == StatusCode::kFailedPrecondition;
+        store_error_ = write_check_error_ = may_write ? Status() : version.status();
+        if (may_write) write_check_time_ = scheduler_.get_time() + kWriteCheckInterval;
+        timer_.start_after(options_.leader_renewal_interval, [this] { watch_leader(); });
+      });
 }
 
 void StateKeeper::request_takeover(const std::string& replica_address) {
@@ -202,7 +219,7 @@ void StateKeeper::run_next_operation() {
 }
 
 void StateKeeper::finish_write() {
-  store_error_ = {};
+  store_error_ = write_check_error_ = {};
   apply_change(change_, stored_state_);
   if (!std::exchange(is_leader_, true)) {
     observer_.handle_leadership_gain();

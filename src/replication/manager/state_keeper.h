@@ -65,6 +65,7 @@ class StateKeeper {
 
  private:
   void watch_leader();
+  void check_write();
   void replace_isolated_leader();
   std::string encode_isolation() const;
   void load_state();
@@ -98,6 +99,9 @@ class StateKeeper {
   // config_ may be from before `add-managers`, or from before the only manager's replacement.
   bool has_seen_other_writer_ = false;
   Status store_error_;
+  // The result of the last check_write, and the time from which the next one is due.
+  Status write_check_error_;
+  TimePoint write_check_time_ = TimePoint::min();
   uint64_t version_ = 0;
   // When version_ was first seen.
   TimePoint version_time_;

@@ -11,6 +11,7 @@
 #include "protocol/node_links.h"
 #include "protocol/restore_marker.h"
 #include "replica/directory_release.h"
+#include "replica/link_probe.h"
 
 namespace minitx {
 namespace {
@@ -251,8 +252,22 @@ void ReplicaCore::accept_primary(std::unique_ptr<Connection> connection, const H
 
 void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
   const uint64_t id = next_tool_id_++;
-  const auto on_message = [this, id](ByteView message) {
+  auto on_message = [this, id, probe = std::unique_ptr<LinkProbe>()](ByteView message) mutable {
     if (BackupSource::is_request(message)) return handle_backup_request(id, message);
+    if (decode_message<ProbeLinks>(message) && find_node() != nullptr) {
+      const auto send_reply = [this, id](const std::vector<std::string>& addresses) {
+        ReplicaStatus status = create_report().status;
+        status.problem = addresses.empty()
+                             ? ""
+                             : fmt::format("does not reach {}, so a failover may wait",
+                                           fmt::join(addresses, ", "));
+        tools_.at(id).send(ReplicaStatusReply{status});
+      };
+      probe = std::make_unique<LinkProbe>(scheduler_, network_,
+                                          create_hello(ConnectionPurpose::kAdministration),
+                                          *find_node(), address_, send_reply);
+      return true;
+    }
     if (const auto check = decode_message<CheckNodeSize>(message)) {
       ReplicaStatus status = get_status();
       status.problem = MemoryImage::check_mappable(check->size_bytes).message();
@@ -269,7 +284,8 @@ void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
     return true;
   };
   const auto on_close = [this, id] { close_tool(id); };
-  tools_.try_emplace(id, on_message, on_close).first->second.adopt(std::move(connection));
+  tools_.try_emplace(id, std::move(on_message), on_close)
+      .first->second.adopt(std::move(connection));
 }
 
 bool ReplicaCore::handle_backup_request(uint64_t tool_id, ByteView message) {
