@@ -10,7 +10,7 @@
 
 **Failed attempt.** Without that last rule, 1 of 66,000 copies still had zeros at a load average of 150. A fetch sets the size first, and can zero the page after a raise and a new fill.
 
-**What remains.** 1 of 178,000 copies still had zeros at that load. Its cause is unknown.
+**What remains.** 2 of 220,000 copies still had zeros at that load. Its cause is unknown.
 
 **Cost.** A correction of the size can take up to three rounds of 20 ms.
 

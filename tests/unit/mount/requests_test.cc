@@ -117,7 +117,8 @@ TEST_F(RequestTableTest, TheRequestAfterACreateGivesNoEintr) {
 // The kernel turns the error of the second request into a short count.
 class SplitWriteTest : public RequestTableTest {
  protected:
-  static constexpr uint64_t kPartBytes = 4096;
+  // All parts fit the first block. The attempt with the unknown outcome could lose an allocation.
+  static constexpr uint64_t kPartBytes = 512;
   static constexpr uint64_t kSplitOffset = 3 + kPartBytes;
 
   void fail_second_part(int open_flags) {
