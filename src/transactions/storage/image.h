@@ -25,11 +25,14 @@ class Image {
   virtual void prefetch_range(uint64_t /*offset*/, uint64_t /*length*/) {}
   // Takes the page fault of a later write at `offset`. Changes no byte, and loads nothing.
   virtual void populate_page(uint64_t /*offset*/) {}
+  // Frees the page at `offset` if it has never been written. Changes no byte.
+  virtual void release_unwritten_page(uint64_t /*offset*/) {}
   // False only if every byte of the range is zero. Loads nothing.
   virtual bool may_have_data(uint64_t /*offset*/, uint64_t /*length*/) const { return true; }
-  // Precondition: load_range has returned true for the range.
+  // A later modification need not change the view. Precondition: load_range has returned true for
+  // the range.
   virtual ByteView read(uint64_t offset, uint64_t length) = 0;
-  // Returns the address of offset 0, for any number of reads under that precondition.
+  // Returns the address of offset 0, for prefetches.
   const char* get_data() { return read(0, 0).data(); }
   // Like read, and marks the range as changed since the last checkpoint.
   virtual char* modify(uint64_t offset, uint64_t length) = 0;

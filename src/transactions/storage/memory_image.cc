@@ -1,9 +1,13 @@
 #include "storage/memory_image.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <mutex>
+#include <utility>
 
 #include "base/errors.h"
+#include "minitx/minitransaction.h"
 #include "storage/run_writer.h"
 
 namespace minitx {
@@ -108,6 +112,11 @@ void MemoryImage::grow(uint64_t size) {
   changed_lines_.grow(page_count * sizeof(uint64_t));
   delta_lines_.grow(page_count * sizeof(uint64_t));
   written_pages_.grow(page_count);
+  if (const uint64_t page_table_bytes = page_count * sizeof(uint64_t);
+      page_table_bytes >= kHugePageBytes) {
+    zero_bytes_ = std::min<uint64_t>(page_table_bytes, kMaxTransactionBytes);
+    zeros_.grow(zero_bytes_);
+  }
 }
 
 void MemoryImage::check_range(uint64_t offset, uint64_t length) const {
@@ -147,6 +156,16 @@ void MemoryImage::populate_page(uint64_t offset) {
   if (offset < size_ && is_chunk_loaded(offset >> chunk_shift_)) bytes_.populate_page(offset);
 }
 
+void MemoryImage::release_unwritten_page(uint64_t offset) {
+  const uint64_t page = offset / kPageBytes;
+  if (offset >= size_ || !is_chunk_loaded(offset >> chunk_shift_) ||
+      chunks_[offset >> chunk_shift_].is_huge_page || get_changed_lines()[page] != 0 ||
+      get_written_pages()[page] || std::cmp_not_equal(getpagesize(), kPageBytes)) {
+    return;
+  }
+  bytes_.discard_range(page * kPageBytes, kPageBytes);
+}
+
 bool MemoryImage::may_have_data(uint64_t offset, uint64_t length) const {
   for (uint64_t index = offset >> chunk_shift_; index << chunk_shift_ < offset + length; ++index) {
     if (chunks_[index].was_ever_written) return true;
@@ -157,6 +176,9 @@ bool MemoryImage::may_have_data(uint64_t offset, uint64_t length) const {
 ByteView MemoryImage::read(uint64_t offset, uint64_t length) {
   check_range(offset, length);
   MINITX_CHECK(load_range(offset, length), "range not loaded: offset={} length={}", offset, length);
+  if (length > 0 && length <= zero_bytes_ && !may_have_data(offset, length)) {
+    return {zeros_.get_data(), length};
+  }
   return {bytes_.get_data() + offset, length};
 }
 

@@ -48,6 +48,7 @@ class MemoryImage final : public Image {
   bool is_fully_loaded() const override { return unloaded_count_ == 0; }
   void prefetch_range(uint64_t offset, uint64_t length) override;
   void populate_page(uint64_t offset) override;
+  void release_unwritten_page(uint64_t offset) override;
   bool may_have_data(uint64_t offset, uint64_t length) const override;
   ByteView read(uint64_t offset, uint64_t length) override;
   char* modify(uint64_t offset, uint64_t length) override;
@@ -149,6 +150,10 @@ class MemoryImage final : public Image {
   SparseMemory changed_lines_;
   SparseMemory delta_lines_;
   SparseMemory written_pages_;
+  // Stands for unwritten chunks in reads, each of which would otherwise get a page table. It is
+  // smaller than those page tables can be.
+  SparseMemory zeros_;
+  uint64_t zero_bytes_ = 0;
   std::vector<ChunkState> chunks_;
   std::vector<uint32_t> changed_chunks_;
   uint64_t written_bytes_ = 0;

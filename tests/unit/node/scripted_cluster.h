@@ -85,6 +85,7 @@ class ScriptedCluster {
   const ManualLog& get_log(NodeId node_id) const { return nodes_[node_id]->log; }
   SimulatedProcess& get_process(NodeId node_id) { return nodes_[node_id]->process; }
   ManualLog& get_log(NodeId node_id) { return nodes_[node_id]->log; }
+  const VectorImage& get_image(NodeId node_id) const { return *nodes_[node_id]->image; }
   const NodeState& get_state(NodeId node_id) const { return *nodes_[node_id]->state; }
   ParticipantStatistics get_statistics(NodeId node_id) const;
   ContentionReport get_contention_report(NodeId node_id) const {

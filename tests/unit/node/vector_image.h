@@ -1,6 +1,8 @@
 // An Image that is always loaded.
 #pragma once
 
+#include <set>
+
 #include "storage/image.h"
 
 namespace minitx {
@@ -15,8 +17,13 @@ class VectorImage final : public Image {
   }
   char* modify(uint64_t offset, uint64_t /*length*/) override { return bytes_.data() + offset; }
   void write(uint64_t offset, ByteView data) override { bytes_.replace(offset, data.size(), data); }
+  void populate_page(uint64_t offset) override { populated_offsets_.insert(offset); }
+  void release_unwritten_page(uint64_t offset) override { populated_offsets_.erase(offset); }
+
+  size_t get_populated_count() const { return populated_offsets_.size(); }
 
  private:
+  std::set<uint64_t> populated_offsets_;
   Bytes bytes_;
 };
 

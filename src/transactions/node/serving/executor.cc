@@ -203,9 +203,24 @@ bool Executor::populate_pages(Request& request) {
     }
   }
   if (request.populator->is_finished()) return true;
+  // Otherwise a stream of failing updates could populate pages faster than the timer frees them.
+  if (!abandoned_populators_.empty()) {
+    release_abandoned_pages();
+    return false;
+  }
   request.populator->populate_pages(context_.state.get_image(), context_.scheduler,
                                     context_.scheduler.get_time() + kPassBudget);
   return false;
+}
+
+// Runs one slice.
+void Executor::release_abandoned_pages() {
+  if (abandoned_populators_.empty()) return;
+  PagePopulator& populator = abandoned_populators_.front();
+  populator.release_pages(context_.state.get_image(), context_.scheduler,
+                          context_.scheduler.read_clock() + kPassBudget);
+  if (!populator.has_populated_pages()) abandoned_populators_.pop_front();
+  page_release_timer_.start_after(kNextPassDelay, [this] { release_abandoned_pages(); });
 }
 
 VoteEvent Executor::run_request(Request& request) {
@@ -453,6 +468,7 @@ void Executor::commit_request(Request& request) {
     return reply_abort(request, {StatusCode::kInvalidArgument, "malformed allocation reference"});
   }
   if (request.prepare.is_update) writer_.commit_request(request, votes);
+  request.populator.reset();
   if (request.prepare.reservation_step == ReservationStep::kAcquireAndUse)
     reservations_.complete_reservation(request.priority);
   replies_.send_commit(request, std::move(votes), get_success_condition(request, context_),
@@ -508,6 +524,10 @@ void Executor::finish_request(Request& request) {
   leave_stage(request);
   release_locks(request);
   context_.budget.release_charge(request.charge);
+  if (request.populator && request.populator->has_populated_pages()) {
+    abandoned_populators_.push_back(*std::exchange(request.populator, std::nullopt));
+    page_release_timer_.start_after(kNextPassDelay, [this] { release_abandoned_pages(); });
+  }
   requests_.remove_request(request);
 }
 
@@ -533,6 +553,7 @@ bool Executor::apply_decision(Request& vote, const Decision& decision) {
   }
   durability.merge_vector(decision.vector, vote.vector);
   writer_.commit_request(vote, std::move(votes));
+  vote.populator.reset();
   finish_request(vote);
   return true;
 }

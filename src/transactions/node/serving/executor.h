@@ -94,6 +94,7 @@ class Executor {
   void add_reservation_queue(uint64_t offset, uint32_t length, Reply& reply) const;
   void cancel_reservation(const Request& request);
   void handle_reservation_expiry(ClientId client_id, TimePoint grant_time);
+  void release_abandoned_pages();
   bool check_preconditions(Request& request);
   bool awaits_early_results(Request& request);
   bool acquire_resources(Request& request);
@@ -131,6 +132,9 @@ class Executor {
   size_t deferred_bytes_ = 0;  // The size of the requests in Stage::kDeferred.
   Timer drain_timer_{context_.scheduler};
   Timer allocation_timer_{context_.scheduler};
+  // Of the requests that have ended without a commit.
+  std::deque<PagePopulator> abandoned_populators_;
+  Timer page_release_timer_{context_.scheduler};
   // The requests whose points or resources have arrived, with the stage in which they waited.
   std::deque<std::pair<AttemptId, Request::Stage>> resumed_requests_;
   // Views of the image and of data_map_, from read_items to commit_request.

@@ -156,10 +156,9 @@ void collect_accesses(Request& request) {
 }
 
 void find_failed_compares(const Prepare& prepare, Image& image, std::vector<uint32_t>& positions) {
-  const char* image_data = image.get_data();
   for (const PrepareItem& item : prepare.items) {
     if (item.kind == ItemKind::kCompare &&
-        !is_compare_satisfied(item.data, item.mask, {image_data + item.offset, item.length})) {
+        !is_compare_satisfied(item.data, item.mask, image.read(item.offset, item.length))) {
       positions.push_back(&item - prepare.items.data());
     }
   }

@@ -20,12 +20,16 @@ class PagePopulator {
 
   // Adds the page that contains `offset`.
   void add_page(uint64_t offset) { offsets_.push_back(offset); }
-  bool is_finished() const { return offsets_.empty(); }
+  bool is_finished() const { return populated_count_ == offsets_.size(); }
+  bool has_populated_pages() const { return populated_count_ > 0; }
   // Populates pages until `end_time`, and at least a few.
   void populate_pages(Image& image, Scheduler& scheduler, TimePoint end_time);
+  // Likewise frees the populated pages that nothing has written.
+  void release_pages(Image& image, Scheduler& scheduler, TimePoint end_time);
 
  private:
   std::vector<uint64_t> offsets_;
+  size_t populated_count_ = 0;  // The first elements of offsets_.
 };
 
 }  // namespace minitx
