@@ -5,7 +5,7 @@ import os
 import subprocess
 
 import pytest
-from local_cluster import BUILD_DIRECTORY
+from local_cluster import BUILD_DIRECTORY, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from mounts import pause_process, requires_fuse
 from unsynced_updates import UnsyncedUpdates
@@ -71,3 +71,18 @@ def test_destruction_or_fork_during_a_call(start_cluster, name):
 
     with contextlib.ExitStack() as stack:
         run_scenario(cluster, name, pause_node)
+
+
+def test_update_of_an_idle_polled_client(start_cluster):
+    cluster = start_cluster(1, 1)
+    cluster.add_settings('client_expiry = "2s"')
+
+    def restart_and_expire_client():
+        cluster.stop()
+        cluster.start()
+        cluster.wait_until_healthy()
+        wait_until(lambda: cluster.get_primary(0)["statistics"]["client_count"] == 0,
+                   "the expiry of the client")
+
+    run_scenario(cluster, "IdleClientTest.UpdateAfterARestartAndTheExpiryCommits",
+                 restart_and_expire_client)

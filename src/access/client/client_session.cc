@@ -206,6 +206,7 @@ ClientSession::StartedFuture ClientSession::start_future(const Request& request,
   auto future = std::make_shared<Future>();
   // Another thread may destroy the session and its client during the wait.
   const std::shared_ptr<SharedClient> client = client_;
+  client->read_pending_input();
   auto lock = lock_if_open();
   LoopDriver& driver = client->get_driver();
   if (!lock.ok() || driver.is_in_callback()) {
@@ -232,6 +233,7 @@ TransactionResult ClientSession::run_request(const Request& request) {
 
 StatusOr<TransactionId> ClientSession::start_with_callback(const Request& request,
                                                            ResultCallback callback) {
+  client_->read_pending_input();
   const auto lock = lock_if_open();
   if (!lock.ok()) return lock.status();
   const TransactionId transaction_id = submit_request(request, {.callback = std::move(callback)});

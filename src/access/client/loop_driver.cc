@@ -17,6 +17,10 @@ namespace {
 // closed descriptors, and memory that is shared with the parent.
 struct ForkedInCallback {};
 
+constexpr Duration kMaxInputAge = 10ms;
+// A connection's last messages, its close, and the consequences can each take a pass.
+constexpr int kInputPassCount = 3;
+
 int update_epoll(int epoll_descriptor, int operation, int descriptor, uint32_t events) {
   epoll_event event{.events = events, .data = {.fd = descriptor}};
   return epoll_ctl(epoll_descriptor, operation, descriptor, &event);
@@ -71,6 +75,17 @@ void LoopDriver::set_flag(bool& flag) {
   }
 }
 
+void LoopDriver::read_pending_input() {
+  if (leader_thread_id_ != std::thread::id() ||
+      loop_->read_clock() - last_pass_time_ < kMaxInputAge)
+    return;
+  leader_thread_id_ = std::this_thread::get_id();
+  for (int count = 0; count < kInputPassCount; ++count) loop_->run_pass(0s);
+  last_pass_time_ = loop_->get_time();
+  leader_thread_id_ = {};
+  hand_over_loop();
+}
+
 void LoopDriver::poll(Lock& lock, Duration timeout) {
   has_run_callback_ = false;
   wait_for_flag(lock, has_run_callback_, timeout);
@@ -91,6 +106,7 @@ void LoopDriver::run_loop_until(const bool& flag, TimePoint deadline) {
                                                  : std::max(deadline - loop_->get_time(), 0ns));
     if (loop_->get_time() >= deadline) break;
   }
+  last_pass_time_ = loop_->get_time();
   leader_thread_id_ = {};
   leader_flag_ = nullptr;
 }
@@ -134,7 +150,8 @@ void LoopDriver::schedule_callbacks() {
   if (callback_timer_.is_pending()) return;
   // Inside the pass, so that the callbacks' requests share packets with the pass's decisions.
   callback_timer_.defer([this] {
-    if (is_leader()) {
+    // read_pending_input leads without a flag.
+    if (is_leader() && leader_flag_ != nullptr) {
       run_callbacks();
     } else if (leader_flag_ != nullptr) {
       loop_->post_task([this] { schedule_callbacks(); });

@@ -62,6 +62,9 @@ class LoopDriver {
   // the child. Precondition: !is_in_callback().
   void wait_for_flag(Lock& lock, const bool& flag, Duration timeout);
   void set_flag(bool& flag);
+  // Without a background thread, nobody has read the sockets since the last wait. If that is long
+  // ago, runs the loop without sleeping and without callbacks. It may release the mutex meanwhile.
+  void read_pending_input();
   // Waits until a callback has run or `timeout` expires. Precondition: !is_in_callback().
   void poll(Lock& lock, Duration timeout);
 
@@ -109,6 +112,7 @@ class LoopDriver {
   std::thread::id leader_thread_id_;
   const bool* leader_flag_ = nullptr;
   std::vector<Waiter*> followers_;
+  TimePoint last_pass_time_;  // Not updated by the background thread.
 
   std::vector<QueuedCallback> callbacks_;
   // The batch that run_callbacks has taken from callbacks_. Those before the index have started.

@@ -90,6 +90,11 @@ StatusOr<LoopDriver::Lock> SharedClient::lock() {
   return lock;
 }
 
+void SharedClient::read_pending_input() {
+  if (driver_->has_background_thread()) return;
+  if (const auto guard = lock(); guard.ok()) driver_->read_pending_input();
+}
+
 StatusOr<uint32_t> SharedClient::get_node_count() {
   const auto guard = lock();
   if (!guard.ok()) return guard.status();

@@ -28,6 +28,9 @@ class SharedClient {
   bool is_inherited() const;
   // Takes the mutex. Fails with kFailedPrecondition after close, and in the child of a fork.
   StatusOr<LoopDriver::Lock> lock();
+  // Call this before a request, without the lock. A prepare on a connection that has closed
+  // meanwhile could have an unknown outcome for good.
+  void read_pending_input();
 
   // These functions require the result of lock.
   LoopDriver& get_driver() { return *driver_; }
