@@ -8,6 +8,7 @@
 #include "control/membership_messages.h"
 #include "protocol/channel.h"
 #include "protocol/data_loss.h"
+#include "protocol/watermark_messages.h"
 #include "replica/replication_messages.h"
 
 namespace minitx {
@@ -47,10 +48,10 @@ const MessageFormats& get_formats() {
         GetReplicaState, ReplicaState, GetReplicaStatus, GetClusterStatus, ReplaceReplica, AddNodes,
         EnlargeNode, ResumeNodes, AppendMarker, AddManagers, MembershipSynced, GetReplicaMembership,
         ReplicaMembership, SetManagers, ReadCheckpointPiece, ReadPersistedLog>();
-    result.merge(
-        create_transaction_formats<Confirmation, Welcome, Prepare, Reply, Decision, Query, Watch,
-                                   Watermark, Blocking, ExpediteVote, RunPrepare, ProgressRequest,
-                                   Progress, Disconnect, RollbackReport, DurableNotice>());
+    result.merge(create_transaction_formats<Confirmation, Welcome, Prepare, Reply, Decision, Query,
+                                            Watch, Watermark, Blocking, ExpediteVote, RunPrepare,
+                                            ProgressRequest, Progress, Disconnect, RollbackReport,
+                                            DurableNotice, WatermarkQuery, WatermarkReply>());
     return result;
   }();
   return formats;

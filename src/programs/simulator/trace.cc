@@ -14,6 +14,7 @@
 #include "protocol/channel.h"
 #include "protocol/data_loss.h"
 #include "protocol/leader_watcher.h"
+#include "protocol/watermark_messages.h"
 #include "replica/replication_messages.h"
 #include "simulator/proxy_host.h"
 
@@ -86,15 +87,14 @@ std::string format_message_of(ByteView data) {
 }
 
 std::string format_message(ByteView data) {
-  return format_message_of<Hello, Refusal, FailureEntries, Membership, ManagerAddresses,
-                           SubscriptionProbe, Confirmation, Welcome, Prepare, Reply, Decision,
-                           Query, Watch, Watermark, Blocking, ExpediteVote, RunPrepare,
-                           DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport,
-                           Registration, Report, CurrentBallot, Promote, HandOver, Poll, PollReply,
-                           DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, Lead,
-                           Follow, BeginCopy, BeginLog, Append, AppendReply, DiscardOldData, Depose,
-                           VoterSet, LeaderNotice, MembershipUnchanged, PeerStatus, StateUpdate>(
-      data);
+  return format_message_of<
+      Hello, Refusal, FailureEntries, Membership, ManagerAddresses, SubscriptionProbe, Confirmation,
+      Welcome, Prepare, Reply, Decision, Query, Watch, Watermark, Blocking, ExpediteVote,
+      RunPrepare, DurableNotice, ProgressRequest, Progress, Disconnect, RollbackReport,
+      WatermarkQuery, WatermarkReply, Registration, Report, CurrentBallot, Promote, HandOver, Poll,
+      PollReply, DataLossReport, DataLossClaim, GetReplicaState, ReplicaState, Lead, Follow,
+      BeginCopy, BeginLog, Append, AppendReply, DiscardOldData, Depose, VoterSet, LeaderNotice,
+      MembershipUnchanged, PeerStatus, StateUpdate>(data);
 }
 
 }  // namespace

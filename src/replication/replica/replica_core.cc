@@ -103,6 +103,11 @@ void ReplicaCore::request_exit_permission() {
 void ReplicaCore::start_exit() {
   if (std::exchange(is_exiting_, true)) return;
   schedule_exit_timeout();
+  if (participant_) {
+    // Without a successor, no failure entry settles this node's points on the other nodes.
+    return participant_->drain_log(options_.disk_stall_timeout,
+                                   [this] { start_hand_over("it is exiting"); });
+  }
   if (primary_) return start_hand_over("it is exiting");
   follower_.disconnect();
   continue_exit();

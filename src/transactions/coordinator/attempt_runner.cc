@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/sorted_keys.h"
 #include "coordinator/attempt_timing.h"
 #include "coordinator/loss_checks.h"
 #include "coordinator/prepares.h"
@@ -383,6 +384,15 @@ void AttemptRunner::expire_transaction(Transaction& transaction) {
     return start_resolution(transaction);
   }
   if (gate_.cancel_wait(transaction)) start_attempt(transaction);
+}
+
+void AttemptRunner::revoke_open_attempts() {
+  for (const uint64_t sequence : get_sorted_keys(attempts_)) {
+    Transaction& transaction = *attempts_.at(sequence);
+    if (transaction.stage != Stage::kVoting || transaction.participants.size() < 2) continue;
+    transaction.is_expiring = true;
+    start_resolution(transaction);
+  }
 }
 
 // Precondition: the transaction is in Stage::kVoting.

@@ -30,6 +30,9 @@ class AttemptRunner final : private BallotChecker::Observer {
   void start_attempt(Transaction& transaction);
   // Sets `is_expiring`, and aborts the transaction or, if that is too late, finds out its outcome.
   void expire_transaction(Transaction& transaction);
+  // Frees the locks of every attempt that awaits a vote. Its participants could do so only once
+  // all of them answer.
+  void revoke_open_attempts();
   // Retries the transaction if a new failure entry has lost its current attempt or a point that
   // it waits for.
   void check_for_loss(Transaction& transaction);

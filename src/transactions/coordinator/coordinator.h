@@ -29,8 +29,11 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   }
   // Succeeds once a manager or a replica of the cluster has answered. One call at a time.
   void wait_until_connected(Duration timeout, StatusCallback callback);
-  // Lets the nodes drop this client's outcomes. Call it once, before destruction.
-  void announce_disconnect() { links_.broadcast_message(Disconnect{}); }
+  // Lets the nodes drop this client's locks and outcomes. Call it once, before destruction.
+  void announce_disconnect() {
+    runner_.revoke_open_attempts();
+    links_.broadcast_message(Disconnect{});
+  }
 
   SessionId create_session(SessionOptions options, RollbackFilter rollback_filter = nullptr);
   // Drops the session's callbacks. Its transactions run to completion.

@@ -170,6 +170,31 @@ void Participant::handle_log_progress() {
   resolver_.handle_log_progress();
   executor_.handle_resource_progress();
   request_scheduler_.handle_log_progress();
+  if (drain_timer_.is_pending()) finish_drain_if_possible();
+}
+
+void Participant::drain_log(Duration timeout, Task on_drained) {
+  context_.drained_lsn = context_.log.get_last_lsn();
+  context_.log.expedite_records();
+  on_drained_ = std::move(on_drained);
+  drain_timer_.start_after(timeout, [this] { finish_drain(); });
+  finish_drain_if_possible();
+}
+
+void Participant::finish_drain_if_possible() {
+  if (context_.get_persisted_lsn() < *context_.drained_lsn && context_.log.has_quorum()) return;
+  drain_timer_.defer([this] { finish_drain(); });
+}
+
+// Another node may yet get a decision with one of this node's points.
+void Participant::finish_drain() {
+  if (is_serving_) {
+    for (const Token token : get_sorted_keys(connections_)) {
+      connections_.at(token)->get_channel().send(
+          WatermarkReply{context_.prove_watermark(context_.node_id), /*is_final=*/true});
+    }
+  }
+  std::exchange(on_drained_, nullptr)();
 }
 
 void Participant::handle_image_progress() {
@@ -316,6 +341,20 @@ bool Participant::dispatch_message(InboundConnection& connection, ByteView messa
         replies_.add_watch(connection.get_token(), watch.lsn);
         return true;
       });
+    case WatermarkQuery::kType:
+      return receive_message(
+          connection, message, WatermarkQuery{}, [&](const WatermarkQuery& query) {
+            const DurabilityTable& durability = context_.get_durability();
+            if (durability.get_persisted_lsn(query.node_id) <= query.known_lsn ||
+                durability.get_data_losses().contains(query.node_id) ||
+                query.node_id == context_.node_id ||
+                !links_.get_link(query.node_id).is_peer_intact()) {
+              return;
+            }
+            connection.get_channel().send(
+                WatermarkReply{context_.prove_watermark(query.node_id),
+                               links_.get_link(query.node_id).has_stopped_gracefully()});
+          });
     case ProgressRequest::kType:
       return !connection.is_client() &&
              receive_message(connection, message, ProgressRequest{},

@@ -29,6 +29,9 @@ class Participant final : private InboundObserver, private LinkObserver {
   void update_membership(const Membership& membership);
   void handle_log_progress();
   void handle_image_progress();
+  // Refuses further updates, and tells every connection when the earlier ones are persisted. Then,
+  // or after `timeout`, calls `on_drained`, which may destroy the participant.
+  void drain_log(Duration timeout, Task on_drained);
 
   // Returns whether the failure log has a later ballot of this node. If so, nothing is served.
   bool is_deposed() const;
@@ -60,6 +63,8 @@ class Participant final : private InboundObserver, private LinkObserver {
   bool load_recovered_ranges();
   void start_serving();
   void roll_back_lost_work();
+  void finish_drain_if_possible();
+  void finish_drain();
   // Ignores the elements with an invalid proof.
   void apply_watermarks(const ProvenWatermarks& watermarks);
   void send_welcome(InboundConnection& connection);
@@ -87,6 +92,8 @@ class Participant final : private InboundObserver, private LinkObserver {
   FailureEntryFetcher entry_fetcher_;
   Timer replay_timer_{context_.scheduler};
   Timer postponement_timer_{context_.scheduler};
+  Timer drain_timer_{context_.scheduler};
+  Task on_drained_;
   // False until the ranges that recovery may commit or undo are loaded. Connections wait for their
   // Welcome meanwhile, and their queries are postponed.
   bool is_serving_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "protocol/backoff.h"
 #include "protocol/retry_policy.h"
 
 namespace minitx {
@@ -14,6 +15,11 @@ constexpr Duration kReplyProbeInterval = 250ms;
 // A new primary first serves the requests that have waited for it. Connections ahead of need start
 // after half to all of this time.
 constexpr Duration kFailoverOpeningDelay = 1s;
+// The interval of watermark queries doubles from the first to the second. Primaries always use the
+// second, since they have relays, and all of them would ask each other during a failover.
+constexpr Duration kMinWatermarkQueryInterval = 30ms;
+constexpr Duration kMaxWatermarkQueryInterval = 500ms;
+constexpr size_t kMaxQueriedNodeCount = 16;  // Per interval.
 
 }  // namespace
 
@@ -56,6 +62,7 @@ void NodeLink::probe_primary() {
   if (responsiveness_.probe_time) return;
   responsiveness_.probe_time = context_.scheduler.get_time();
   routes_.schedule_route_probes();
+  if (has_silent_watch(0ns)) context_.links.schedule_watermark_queries();
   if (is_ready()) {
     request_time_ = *responsiveness_.probe_time;
     send(Watch{});
@@ -72,8 +79,39 @@ void NodeLink::watch_lsn(Lsn lsn) {
   if (lsn > watched_lsn_) {
     watched_lsn_ = lsn;
     if (is_ready()) send(Watch{lsn});
+    if (has_silent_watch(0ns)) context_.links.schedule_watermark_queries();
   }
   ensure_connection();
+}
+
+bool NodeLink::has_silent_watch(Duration min_silence) const {
+  return responsiveness_.probe_time && get_silence() >= min_silence &&
+         watched_lsn_ > context_.durability.get_persisted_lsn(node_id_);
+}
+
+bool NodeLink::record_proof(Lsn persisted_lsn, uint64_t persistence_proof) {
+  if (persistence_proof == 0 || context_.durability.get_data_losses().contains(node_id_))
+    return false;
+  const FailureEntry* entry = routes_.find_primary();
+  if (entry == nullptr || entry->ballot != get_lsn_ballot(persisted_lsn)) return false;
+  // Another node may have sent a later watermark first.
+  if (proven_lsn_.term_id != entry->term_id || persisted_lsn >= proven_lsn_.persisted_lsn) {
+    proven_lsn_ = {node_id_, persisted_lsn, persistence_proof, entry->term_id};
+  }
+  return true;
+}
+
+// Without its proof, a decision could not omit the points that the watermark covers (S17).
+bool NodeLink::apply_watermark_reply(const WatermarkReply& reply) {
+  const ProvenWatermark& watermark = reply.watermark;
+  has_stopped_gracefully_ |=
+      reply.is_final && watermark.persisted_lsn >= context_.durability.get_persisted_lsn(node_id_);
+  if (watermark.persisted_lsn <= context_.durability.get_persisted_lsn(node_id_) ||
+      !record_proof(watermark.persisted_lsn, watermark.persistence_proof)) {
+    return false;
+  }
+  context_.observer.handle_persisted_lsn(node_id_, watermark.persisted_lsn);
+  return true;
 }
 
 bool NodeLink::may_open_ahead() const {
@@ -224,14 +262,7 @@ Status NodeLink::receive_message(ByteView input, Message& message, Handler handl
     if constexpr (requires { message.persistence_proof; }) {
       if (message.position_proof != 0)
         routes_.record_position(message.persisted_lsn, message.position_proof);
-      const DurabilityTable& durability = context_.durability;
-      if (message.persistence_proof != 0 && !durability.get_data_losses().contains(node_id_)) {
-        const FailureEntry* entry = routes_.find_primary();
-        if (entry != nullptr && entry->ballot == get_lsn_ballot(message.persisted_lsn)) {
-          proven_lsn_ = {node_id_, message.persisted_lsn, message.persistence_proof,
-                         entry->term_id};
-        }
-      }
+      record_proof(message.persisted_lsn, message.persistence_proof);
     }
     context_.observer.handle_persisted_lsn(node_id_, message.persisted_lsn);
   }
@@ -257,6 +288,10 @@ Status NodeLink::dispatch_message(ByteView message) {
     case Watermark::kType: {
       Watermark watermark;
       return receive_message(message, watermark, [] {});
+    }
+    case WatermarkReply::kType: {
+      WatermarkReply reply;
+      return receive_message(message, reply, [&] { context_.links.handle_watermark_reply(reply); });
     }
     case Blocking::kType: {
       Blocking blocking;
@@ -308,6 +343,7 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
     return;
   }
   routes_.record_welcome(ballot);
+  has_stopped_gracefully_ = false;
   welcome_ballot_ = ballot;
   term_id_ = welcome.term_id;
   token_ = welcome.token;
@@ -326,6 +362,7 @@ NodeLinks::NodeLinks(const Hello& hello, std::vector<NodeConfig> nodes,
                      LinkObserver& observer)
     : context_{
           {hello, durability, scheduler, network, {}, {}},
+          *this,
           observer,
           {scheduler, [this](NodeId node_id) { return links_[node_id]->run_queued_opening(); }},
           {}} {
@@ -357,6 +394,47 @@ void NodeLinks::schedule_reply_probes() {
       if (!reply_probe_timer_.is_pending()) schedule_reply_probes();
     }
   });
+}
+
+void NodeLinks::schedule_watermark_queries() {
+  if (watermark_query_timer_.is_pending()) return;
+  const Duration interval =
+      context_.is_peer() ? kMaxWatermarkQueryInterval
+                         : double_duration(kMinWatermarkQueryInterval, watermark_query_cycle_count_,
+                                           kMaxWatermarkQueryInterval);
+  watermark_query_timer_.start_after(interval, [this] { send_watermark_queries(); });
+}
+
+// A node that has passed a point on watches it too, so it knows when the point is persisted.
+void NodeLinks::send_watermark_queries() {
+  std::vector<WatermarkQuery> queries;
+  for (NodeId node_id = 0; node_id < links_.size(); ++node_id) {
+    if (!links_[node_id] || !links_[node_id]->has_silent_watch(0ns)) continue;
+    schedule_watermark_queries();
+    if (links_[node_id]->has_silent_watch(kMinWatermarkQueryInterval)) {
+      queries.push_back({node_id, context_.durability.get_persisted_lsn(node_id)});
+    }
+  }
+  if (queries.empty()) {
+    watermark_query_cycle_count_ = 0;
+    return;
+  }
+  for (size_t count = 0; count < kMaxQueriedNodeCount && next_queried_index_ < links_.size();) {
+    const std::unique_ptr<NodeLink>& link = links_[next_queried_index_++];
+    if (!link || !link->is_ready() || link->get_silence() >= kMinWatermarkQueryInterval) continue;
+    for (const WatermarkQuery& query : queries) link->send(query);
+    ++count;
+  }
+  if (next_queried_index_ < links_.size()) return;
+  next_queried_index_ = 0;
+  ++watermark_query_cycle_count_;
+}
+
+void NodeLinks::handle_watermark_reply(const WatermarkReply& reply) {
+  const NodeId node_id = reply.watermark.node_id;
+  if (node_id < links_.size() && links_[node_id] && links_[node_id]->apply_watermark_reply(reply)) {
+    watermark_query_cycle_count_ = 0;
+  }
 }
 
 void NodeLinks::watch_points(const DependencyVector& vector, NodeId local_node_id) {

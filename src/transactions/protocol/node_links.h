@@ -11,8 +11,11 @@
 #include "protocol/data_loss.h"
 #include "protocol/link_opening_queue.h"
 #include "protocol/route_selector.h"
+#include "protocol/watermark_messages.h"
 
 namespace minitx {
+
+class NodeLinks;
 
 // Any method may call back into NodeLinks. merge_failure_entries must pass the new entries to
 // NodeLinks::follow_failure_entries.
@@ -37,6 +40,7 @@ class LinkObserver : public ClusterObserver {
 
 // The state that the links of one client or primary share.
 struct LinkContext : RouteContext {
+  NodeLinks& links;
   LinkObserver& observer;
   LinkOpeningQueue opening_queue;
   Reply reply;  // Reused for its capacity.
@@ -109,6 +113,14 @@ class NodeLink final : private ConnectionHandler {
 
   // LinkObserver::handle_persisted_lsn follows once `lsn` is persisted or lost.
   void watch_lsn(Lsn lsn);
+  // Returns whether the primary is connected, or has stopped gracefully. Otherwise the node may
+  // have lost even persisted records.
+  bool is_peer_intact() const { return is_ready() || has_stopped_gracefully_; }
+  bool has_stopped_gracefully() const { return has_stopped_gracefully_; }
+  // Returns whether a watch is pending, and a probe has been unanswered for `min_silence`.
+  bool has_silent_watch(Duration min_silence) const;
+  // Returns whether the watermark, which any node may have sent, is new.
+  bool apply_watermark_reply(const WatermarkReply& reply);
   // Leaves the primary that `entry`, the node's latest, has replaced.
   void follow_failure_entry(const FailureEntry& entry);
 
@@ -124,6 +136,8 @@ class NodeLink final : private ConnectionHandler {
   template <typename Message, typename Handler>
   Status receive_message(ByteView input, Message& message, Handler handler);
   void handle_welcome(const Welcome& welcome);
+  // Returns false if the proof is not of the node's current primary, or the node has a data loss.
+  bool record_proof(Lsn persisted_lsn, uint64_t persistence_proof);
 
   bool may_open_ahead() const;
   void queue_opening();
@@ -145,6 +159,7 @@ class NodeLink final : private ConnectionHandler {
   uint64_t term_id_ = 0;
   bool is_ballot_reused_ = false;
   bool accepts_queries_ = false;
+  bool has_stopped_gracefully_ = false;  // Until the next Welcome.
   // From a failure entry of the node until the next opening: an epoch that its primary has.
   FailureEpoch new_primary_epoch_ = 0;
   bool is_queued_ = false;  // In the LinkOpeningQueue.
@@ -197,11 +212,21 @@ class NodeLinks {
   void follow_failure_entries(std::span<const FailureEntry> entries);
 
  private:
+  friend class NodeLink;
+
   void schedule_reply_probes();
+  // Asks the other nodes for the persisted LSNs of the links with a silent watch.
+  void schedule_watermark_queries();
+  void send_watermark_queries();
+  void handle_watermark_reply(const WatermarkReply& reply);
 
   LinkContext context_;
   std::vector<std::unique_ptr<NodeLink>> links_;
   Timer reply_probe_timer_{context_.scheduler};
+  Timer watermark_query_timer_{context_.scheduler};
+  size_t next_queried_index_ = 0;  // In links_.
+  // How often every node has been asked since the last new watermark.
+  uint32_t watermark_query_cycle_count_ = 0;
 };
 
 // Calls Network::prepare_route for every replica.

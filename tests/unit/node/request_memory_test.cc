@@ -84,7 +84,8 @@ TEST(UnpersistedWritesTest, MasksOfManyRequestsNeedABoundedNumberOfRuns) {
 
 TEST_F(RequestMemoryTest, UpdateThatDoesNotCommitReleasesItsPopulatedPages) {
   Minitransaction update;
-  for (uint64_t index = 1; index <= PagePopulator::kMinPageCount; ++index) update.add(0, index * 4096, 1);
+  for (uint64_t index = 1; index <= PagePopulator::kMinPageCount; ++index)
+    update.add(0, index * 4096, 1);
   auto attempt = client_.create_attempt(Minitransaction(update).add(1, 0, 1));
   ASSERT_EQ(client_.deliver_prepare(attempt, 0), Verdict::kYes);
   ASSERT_EQ(cluster_.get_image(0).get_populated_count(), PagePopulator::kMinPageCount);

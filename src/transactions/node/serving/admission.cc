@@ -115,6 +115,10 @@ Status Admission::check_run(const Request& request) {
     return make_error(StatusCode::kTimeout, "the request waited too long: node_id={} timeout_us={}",
                       context_.node_id, (request.deadline - request.arrival_time) / 1us);
   }
+  if (context_.drained_lsn && request.prepare.is_update) {
+    return make_error(StatusCode::kUnavailable, "the primary is stopping: node_id={}",
+                      context_.node_id);
+  }
   for (const ParticipantToken& participant : request.prepare.participants) {
     if (participant.node_id == context_.node_id) continue;
     NodeLink& link = links_.get_link(participant.node_id);

@@ -60,6 +60,8 @@ struct PrimaryContext {
   PersistenceProver prover;
   RecordPacker packer{};
   size_t backlog_bytes = 0;  // The memory of every PrepareBacklog.
+  // Set by Participant::drain_log. No later record is a point.
+  std::optional<Lsn> drained_lsn{};
   WorkBudget budget{log, state.get_speculative_commits(), scheduler,
                     settings.max_requests_per_pass};
 };
