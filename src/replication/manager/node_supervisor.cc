@@ -86,10 +86,16 @@ std::optional<size_t> NodeSupervisor::find_replica(const std::string& address) c
 }
 
 void NodeSupervisor::attach_replica(size_t index, Generation generation, MessageChannel& channel) {
+  // A replica in a crash loop must not postpone an election that does not need it.
+  const RecoveryEvidence evidence = collect_evidence();
+  const bool keeps_polls = evidence.election &&
+                           replicas_[index].reconnect_deadline != TimePoint::min() &&
+                           find_quorum(evidence, classify_copies(evidence)) != QuorumKind::kNone;
   replicas_[index] = {
       .channel = &channel, .generation = generation, .attach_round = host_.get_round()};
-  last_attach_time_ = scheduler_.get_time();
   witnesses_.record_connection(node_id_, index);
+  if (keeps_polls) return;
+  last_attach_time_ = scheduler_.get_time();
   witnesses_.stop_polling(node_id_);
 }
 

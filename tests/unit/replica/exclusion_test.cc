@@ -180,6 +180,21 @@ TEST_F(ExclusionTest, PrimaryNamesTheWaitForTheStoredEnd) {
       [&] { return get_replica(0).get_status().problem.starts_with("it counts the excluded"); });
 }
 
+TEST_F(ExclusionTest, CrashLoopOfTheExcludedReplicaDelaysNoRestart) {
+  exclude_last_replica();
+  for (const size_t index : {0, 1}) get_replica(index).kill();
+  for (const size_t index : {0, 1}) start_machine(get_replica(index));
+  bool is_available = false;
+  for (int crash_count = 0; crash_count < 30 && !is_available; ++crash_count) {
+    start_machine(get_replica(2));
+    wait_until([&] { return get_node_status().replicas[2].role != ReplicaRole::kDown; });
+    get_replica(2).kill();
+    // The timeout is the RestartSec of the systemd units.
+    is_available = world_.run_until([&] { return get_node_status().is_available; }, 1s);
+  }
+  EXPECT_TRUE(is_available);
+}
+
 TEST_F(ExclusionTest, EmptyDiskIsNoQuorum) {
   exclude_last_replica();
   cut_power();
