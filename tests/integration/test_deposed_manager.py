@@ -5,7 +5,6 @@ import subprocess
 import sys
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import REPOSITORY, wait_until
 
 from promises.cluster import Cluster, ClusterOptions
@@ -52,6 +51,4 @@ def test_deposed_manager_makes_no_valid_item_invalid(tmp_path):
                     for process in [client, leader]:
                         process.send_signal(signal.SIGCONT)
                 error_name = client.communicate()[0].strip()
-    # The leader can step down before the client's probe arrives.
-    with expect_known_bug("JY3", is_race=True):
-        assert error_name == "AbortedError"
+    assert error_name == "AbortedError"

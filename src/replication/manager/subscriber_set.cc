@@ -34,7 +34,7 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
     }
     const auto probe = decode_message<SubscriptionProbe>(message);
     if (!probe) return false;
-    subscriber->channel->send(*probe);
+    answer_probe(*subscriber, probe->refresh_id);
     subscriber->probe_time = scheduler_.get_time();
     subscribers_.splice(subscribers_.end(), subscribers_, subscriber);
     return true;
@@ -49,6 +49,16 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
     subscriber->poll_peer_id = poller_.add_peer(*subscriber->channel);
   }
   if (hello.failure_log.epoch != 0) poller_.extend_reconnection_period();
+}
+
+void SubscriberSet::answer_probe(Subscriber& subscriber, uint64_t refresh_id) {
+  subscriber.channel->send(SubscriptionProbe{});
+  if (refresh_id <= subscriber.requested_refresh_id) return;
+  subscriber.requested_refresh_id = refresh_id;
+  // A deposed leader may have an old membership.
+  keeper_.run_when_stored([&subscriber, lifetime = std::weak_ptr(subscriber.lifetime), refresh_id] {
+    if (!lifetime.expired()) subscriber.channel->send(SubscriptionProbe{refresh_id});
+  });
 }
 
 void SubscriberSet::broadcast_message(ByteView message) {

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <list>
+#include <memory>
 
 #include "env/scheduler.h"
 #include "manager/cluster_state.h"
 #include "manager/old_disk_detector.h"
+#include "manager/state_keeper.h"
 #include "protocol/message_channel.h"
 
 namespace minitx {
@@ -13,8 +15,9 @@ namespace minitx {
 class SubscriberSet {
  public:
   // The references must outlive the set.
-  SubscriberSet(Scheduler& scheduler, OldDiskDetector& detector, ClientPoller& poller)
-      : scheduler_(scheduler), detector_(detector), poller_(poller) {}
+  SubscriberSet(Scheduler& scheduler, StateKeeper& keeper, OldDiskDetector& detector,
+                ClientPoller& poller)
+      : scheduler_(scheduler), keeper_(keeper), detector_(detector), poller_(poller) {}
 
   // Sends the part of `state` that the subscriber lacks.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
@@ -28,9 +31,14 @@ class SubscriberSet {
     std::optional<MessageChannel> channel;
     ClientPoller::PeerId poll_peer_id = 0;
     TimePoint probe_time = TimePoint::min();
+    uint64_t requested_refresh_id = 0;
+    const std::shared_ptr<bool> lifetime = std::make_shared<bool>();
   };
 
+  void answer_probe(Subscriber& subscriber, uint64_t refresh_id);
+
   Scheduler& scheduler_;
+  StateKeeper& keeper_;
   OldDiskDetector& detector_;
   ClientPoller& poller_;
   std::list<Subscriber> subscribers_;  // Sorted by probe_time.

@@ -132,7 +132,7 @@ Status ManagerSubscription::handle_message(ByteView message) {
     witness_link_.set_standby_address(channel_.get_address());
   }
   if (const auto probe = decode_message<SubscriptionProbe>(message)) {
-    confirmed_refresh_id_ = std::min(probe->refresh_id, sent_refresh_id_);
+    confirmed_refresh_id_ = std::clamp(probe->refresh_id, confirmed_refresh_id_, sent_refresh_id_);
   } else if (!decode_message<MembershipUnchanged>(message)) {
     MINITX_RETURN_IF_ERROR(merge_message(message));
     if (get_message_type(message) != Membership::kType) return {};
