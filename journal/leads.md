@@ -9,6 +9,20 @@ Suspected bugs, and whether a test reproduced them.
 | Two replicas crashed in `Executor::admit_prepare`. | Undecided | [KB3](bugs/KB3-KB28.md) has the runs. A second model-run reading of that function and its prefetch found no invalid access. |
 | `replace` exempts a truncating replica from the quorum check. | Reproduced | [RING1](bugs/RING1.md), [PAST1](bugs/PAST1.md) |
 | Abandoned updates are ordered by an id that changes. | Reproduced | [LAST4](bugs/LAST4.md) |
+| A damaged or slightly old host journal passes as sound. | Reproduced | For a follower that keeps running: [CY1](bugs/CY1.md). After its restart the node waited for the absent replica, in 2 of 2 runs. |
+| A primary with an unreadable checkpoint repairs it for ever. | Reproduced | [CY2](bugs/CY2.md) |
+| A client that cannot reach one node cannot read another. | Reproduced | [CY3](bugs/CY3.md) |
+| `sendfile` returns zeros beside truncations. | Reproduced | [FY1](bugs/FY1.md), [FY6](bugs/FY6.md) |
+| A signal in an outage hides a file from a shell. | Reproduced | [MX2](bugs/MX2.md) |
+| Mapped bytes change after a mistaken expiry. | Reproduced | [FY10](bugs/FY10.md) |
+| The first open of a file system of 0.2.1 adopts an application's data. | Reproduced | [TOOL2](bugs/TOOL2.md) |
+| A salvage zeroes a chunk that another replica has, calls an intact copy damaged, or tears a stored update. | Reproduced | [OY5](bugs/OY5.md), [OUT3](bugs/OUT3.md), [OY7](bugs/OY7.md) |
+| Directories that 0.3.0 restored from two backups start as one cluster. | Reproduced | [OP9](bugs/OP9.md) |
+| A kill during a migration loses data. | Refuted, as far as tried | 144 upgrades from five releases matched in every byte. |
+| Chains of backup, salvage, `enlarge`, `add-nodes` and `load` lose bytes. | Refuted, as far as tried | 69 generations matched in every byte. |
+| Damaged files, read errors, `resume` or `release` under load give a wrong answer. | Refuted, as far as tried | 1.66 million recorded minitransactions under 3,393 faults on 0.5.0 had no violation. |
+| A long undo deposes each successor. | Undecided | Two runs did not reach that state. |
+| A converted backup of 0.2.1 applies an aborted update. | Undecided | Eight backups under load had no aborted update among their undecided ones. |
 
 Independent model-run tests also reported these from reading the code. They are undecided.
 
@@ -21,3 +35,12 @@ Independent model-run tests also reported these from reading the code. They are 
 - After a restore of etcd, a replaced manager might lead again.
 - A mount might reply to a delayed create with a size from before another mount's write. Pauses, slow disks and partitions did not show it.
 - `register_large_update` ignores the cost of add and maximize items, which might break the 200 ms. Twelve crashes did not show it.
+- An update overwrites copy 0 of a mirrored file first, even if copy 1 is missing or damaged, so a power loss might leave no valid copy.
+- A graceful stop does not check for removed files, so an idle sole replica that stops within 5 s of a removal might discard the only copy.
+- Any copy that restarts for ever might keep extending a graceful stop.
+- `release` might accept a copy if the stored path is outdated or unmounted, or the address is a loopback one.
+- After a partial loss, a withheld early result might be delivered as durable.
+- A mount that is cut off only from the node of its record might open files with holds that are already abandoned.
+- `..` might give a lasting `ESTALE` if a directory's new parent reuses the old parent's inode number.
+- `cutover` does not check the managers' state in etcd.
+- A killed editor of root might leave a `cluster.toml.lock` that blocks the other users of a group-writable directory.
