@@ -115,6 +115,25 @@ class Network:
         finally:
             self._run_nft(f"delete table {table}\n")
 
+    def block_ports(self, pairs: list[tuple[Host, Host]]) -> None:
+        """Drops all frames between each pair, and replaces the pairs of the previous call.
+
+        Unlike drop_packets, it distinguishes two hosts with one IP address.
+        """
+        script = (
+            "add table bridge ports\nflush table bridge ports\n"
+            "add chain bridge ports forward { type filter hook forward priority 0; }\n"
+        )
+        for pair in pairs:
+            for source, target in itertools.permutations(map(self.hosts.index, pair)):
+                script += (
+                    f"add rule bridge ports forward iifname port{source} oifname port{target} "
+                    "drop\n"
+                )
+        self._run_nft(script)
+        for host in self.hosts:
+            run_ip_commands(["neighbor flush all"], host.namespace)
+
     def _run_nft(self, script: str) -> None:
         command = Host("", self._bridge_namespace).wrap_command(["nft", "-f", "-"])
         subprocess.run(command, input=script, text=True, check=True)
