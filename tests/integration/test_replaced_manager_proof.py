@@ -5,7 +5,6 @@ import shutil
 import signal
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import run_minitx, wait_until
 from loopback_hosts import reserve_hosts
 from salvaged_clusters import list_data_directories
@@ -65,5 +64,4 @@ def test_resume_from_a_stale_survivor_serves_no_old_bytes(stale_cluster, hosts):
     cluster.run("resume", "--without", ",".join(hosts[1:]), "--disks-destroyed",
                 "--timeout", "20s", check=False)
     result = cluster.run("read", 0, 0, 3, "--raw", check=False)
-    with expect_known_bug("OY3"):
-        assert result.stdout != "old"
+    assert result.stdout != "old"

@@ -96,7 +96,8 @@ def test_reverted_copy_beside_an_empty_one_is_no_quorum(start_cluster):
 
 @pytest.mark.parametrize("stop_arguments", [[], ["--kill"]], ids=["stopped", "killed"])
 def test_last_copy_resumes_only_after_a_graceful_stop(start_cluster, stop_arguments):
-    cluster = start_cluster(node_count=1, node_size="1MiB")
+    # Node 1 shows that the manager has not been replaced.
+    cluster = start_cluster(node_count=2, node_size="1MiB")
     cluster.wait_until_healthy()
     cluster.run("exec", "add 0 0 7")
     followers = cluster.get_replicas(0, "follower")

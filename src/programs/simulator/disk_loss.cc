@@ -260,6 +260,11 @@ class DiskLoss : FaultScript {
   bool has_running_survivor(NodeId node_id) const {
     const Manager* leader = find_leader();
     if (leader == nullptr || loses_manager_state_) return false;
+    // Without half of one node, the lost replicas may have approved a move of the managers.
+    if (!state_.scenario.uses_shared_store &&
+        std::ranges::none_of(nodes_, &NodeFaults::has_half_running)) {
+      return false;
+    }
     const FailureEntry* entry = leader->get_failure_log().find_latest_entry(node_id);
     // After a loss of the managers' state in an earlier round, only a new election is a proof.
     if (entry == nullptr || entry->ballot <= state_.ballots_at_manager_loss[node_id]) return false;

@@ -47,7 +47,7 @@ std::optional<size_t> find_last_primary(const RecoveryEvidence& evidence) {
 // whatever the other copies have lost.
 bool is_completeness_provable(const RecoveryEvidence& evidence, const CopyStates& copies) {
   const std::optional<size_t> index = find_last_primary(evidence);
-  return evidence.has_issued_latest_ballots &&
+  return evidence.has_issued_latest_ballots && !evidence.may_have_successor_managers &&
          (evidence.is_persisted_lsn_final || (index && copies[*index] == CopyState::kIntact));
 }
 

@@ -33,6 +33,8 @@ class NodeSupervisor {
     virtual uint64_t get_round() const = 0;
     // Returns whether has_voters_since holds for any node.
     virtual bool has_node_with_voters_since(uint64_t round) const = 0;
+    // Likewise for has_half_of_copies.
+    virtual bool has_node_with_half_of_copies() const = 0;
     // Sends the round to the replicas of all nodes, which return it.
     virtual void announce_round() = 0;
   };
@@ -59,6 +61,9 @@ class NodeSupervisor {
   // Returns whether voters that intersect every majority have returned `round` or a later one.
   // Every move of a manager before that round is then known to this manager.
   bool has_voters_since(uint64_t round) const;
+  // Returns whether the attached replicas with a log intersect every majority. One of them would
+  // have stored a move of a manager.
+  bool has_half_of_copies() const;
   // Returns whether a majority of voters has reported to this leader. No replacement that the
   // leader lacked at that time, and has not made itself, can have been decided.
   bool has_had_voter_majority() const { return has_had_voter_majority_; }

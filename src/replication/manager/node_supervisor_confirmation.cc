@@ -71,6 +71,13 @@ bool NodeSupervisor::has_voters_since(uint64_t round) const {
   return intersects_every_majority(voter_count, replicas_.size());
 }
 
+bool NodeSupervisor::has_half_of_copies() const {
+  const size_t copy_count = std::ranges::count_if(replicas_, [](const ReplicaView& view) {
+    return view.channel != nullptr && view.report.status.last_lsn != 0;
+  });
+  return intersects_every_majority(copy_count, replicas_.size());
+}
+
 // Every majority with the predecessor then has a replica that knows the successor's generation and
 // has synced its address.
 bool NodeSupervisor::is_predecessor_fenced(size_t index, uint64_t round,

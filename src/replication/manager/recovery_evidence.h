@@ -76,6 +76,9 @@ struct RecoveryEvidence {
   // The managers have appended that entry and issued each later ballot. They have adopted neither
   // from a replica, which could be a deposed primary, and have not lost their state since.
   bool has_issued_latest_ballots = false;
+  // The absent replicas of every node may have approved a move of these managers, whose successors
+  // may have issued later ballots.
+  bool may_have_successor_managers = false;
   // Every persisted record is on the disks of both other replicas. See Exclusion.
   std::optional<size_t> excluded_index;
 

@@ -115,6 +115,10 @@ bool ReplicaDirectory::has_node_with_voters_since(uint64_t round) const {
   });
 }
 
+bool ReplicaDirectory::has_node_with_half_of_copies() const {
+  return std::ranges::any_of(supervisors_, &NodeSupervisor::has_half_of_copies);
+}
+
 void ReplicaDirectory::announce_round() {
   round_timer_.defer([this] {
     for (NodeSupervisor& supervisor : supervisors_) supervisor.send_ballots();

@@ -89,6 +89,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void handle_node_confirmation() override;
   uint64_t get_round() const override { return round_; }
   bool has_node_with_voters_since(uint64_t round) const override;
+  bool has_node_with_half_of_copies() const override;
   void announce_round() override;
 
   bool handle_message(SessionId id, const Registration& registration);

@@ -69,7 +69,7 @@ TEST_F(QuorumRuleTest, AbsentReplicaOfARestartedNodeIsReplacedOnlyAfterResume) {
 }
 
 TEST_F(QuorumRuleTest, SoleSurvivorGetsTwoNewReplicasAfterResume) {
-  start_cluster(3);
+  start_cluster(3, 2);
   write_bulk_data();
   increment_counter();
   for (const size_t index : {1, 2}) get_replica(index).kill();

@@ -201,8 +201,19 @@ TEST_F(ResumeTest, DiskThatReturnsWithALostUpdateStopsTheNode) {
   expect_refused_resume({&get_replica(0)}, WaitKind::kDataLoss);
 }
 
-TEST_F(ResumeTest, RunningPrimaryIsACompleteSurvivor) {
+// The destroyed replicas may have approved a move of the manager, and have elected another primary.
+TEST_F(ResumeTest, NoSurvivorIsCompleteIfTheManagerMayHaveBeenReplaced) {
   start_cluster(3);
+  increment_counter();
+  get_manager().kill();
+  for (const size_t index : {1, 2}) destroy_disk(get_replica(index));
+  start_machines_except({});
+  expect_refused_resume({&get_replica(1), &get_replica(2)}, WaitKind::kLostCopies);
+}
+
+// In the tests of a survivor, node 1 shows that the manager has not been replaced.
+TEST_F(ResumeTest, RunningPrimaryIsACompleteSurvivor) {
+  start_cluster(3, 2);
   increment_counter();
   get_manager().kill();
   increment_counter();
@@ -216,7 +227,7 @@ TEST_F(ResumeTest, RunningPrimaryIsACompleteSurvivor) {
 }
 
 TEST_F(ResumeTest, CopyIsACompleteSurvivorAfterAGracefulStop) {
-  start_cluster(3);
+  start_cluster(3, 2);
   increment_counter();
   stop_gracefully({&get_replica(0), &get_replica(1), &get_replica(2), &get_manager()});
   for (const size_t index : {1, 2}) destroy_disk(get_replica(index));
@@ -228,7 +239,7 @@ TEST_F(ResumeTest, CopyIsACompleteSurvivorAfterAGracefulStop) {
 // The reports are edited to those of replicas that commit the second update between two reports,
 // and whose memory is then reverted to before the first.
 TEST_F(ResumeTest, FinalLsnOfARevertedPrimaryProvesNoCopyComplete) {
-  start_cluster(3);
+  start_cluster(3, 2);
   const Lsn reverted_lsn = get_replica(0).get_status().persisted_lsn;
   increment_counter();
   world_.run_for(60s);
@@ -236,7 +247,9 @@ TEST_F(ResumeTest, FinalLsnOfARevertedPrimaryProvesNoCopyComplete) {
   get_replica(2).kill();
   world_.get_network().set_message_editor([&](const MessageEvent& event) -> std::vector<Bytes> {
     std::optional<Report> report = decode_message<Report>(event.data);
-    if (!report || event.destination_host != get_manager().address) return {Bytes(event.data)};
+    const bool is_of_first_node = event.source_host.starts_with("node0-");
+    if (!report || !is_of_first_node || event.destination_host != get_manager().address)
+      return {Bytes(event.data)};
     report->status.persisted_lsn = report->status.synced_lsn = report->status.last_lsn =
         report->end_lsn = report->watermark_lsn =
             report->status.has_primary ? reported_lsn : reverted_lsn;
@@ -253,7 +266,7 @@ TEST_F(ResumeTest, FinalLsnOfARevertedPrimaryProvesNoCopyComplete) {
 }
 
 SAFETY_RULE_TEST_F(ResumeTest, RunningFollowerIsNoCompleteSurvivor, SafetyRule::kCompleteSurvivor) {
-  start_cluster(3);
+  start_cluster(3, 2);
   increment_counter();
   world_.run_for(60s);
   get_manager().kill();
