@@ -212,8 +212,13 @@ Status check_sources_unchanged(const SalvagePlan& plan, std::span<const ClusterP
   return run_parallel_jobs(plan.sources.size(), [&](size_t index) -> Status {
     const SourceReport& source = plan.sources[index];
     const ClusterProcess* process = find_process(processes, source.address);
-    if (process == nullptr || process->is_manager()) return {};
+    if (process == nullptr) return {};
     Status status = read_directory(process->data_directory, [&](Disk& disk) -> Status {
+      if (process->is_manager()) {
+        MINITX_ASSIGN_OR_RETURN(const SourceSummary summary, summarize_source(*process, disk));
+        if (summary.copy.fingerprint == 0) return {StatusCode::kNotFound, "it has no valid state"};
+        return compare_fingerprints(disk, summary.copy.fingerprint, source.fingerprint);
+      }
       MINITX_ASSIGN_OR_RETURN(const StoredCopy copy,
                               StoredCopy::open(disk, plan.cluster_id, *process->node_id));
       return copy.check_fingerprint(source.fingerprint);

@@ -22,7 +22,7 @@ std::vector<const NodePlan*> list_local_nodes(const SalvagePlan& plan,
 Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProcess> processes,
                           const std::string& output_directory, const ProgressCallbacks& progress);
 
-// Fails if the log of one of `processes` is not the log that the plan has seen, or is missing.
+// Fails if the log or the state of one of `processes` is not what the plan has seen, or is missing.
 Status check_sources_unchanged(const SalvagePlan& plan, std::span<const ClusterProcess> processes);
 // Fails if `path` is in the data directory of one of `processes`, or contains that directory.
 Status check_outside_sources(const std::string& path, std::span<const ClusterProcess> processes);

@@ -75,11 +75,15 @@ uint64_t StoredCopy::compute_fingerprint() const {
 }
 
 Status StoredCopy::check_fingerprint(uint64_t expected_fingerprint) const {
-  if (compute_fingerprint() == expected_fingerprint) return {};
+  return compare_fingerprints(*disk_, compute_fingerprint(), expected_fingerprint);
+}
+
+Status compare_fingerprints(const Disk& disk, uint64_t fingerprint, uint64_t expected_fingerprint) {
+  if (fingerprint == expected_fingerprint) return {};
   return make_error(StatusCode::kFailedPrecondition,
                     "directory={} has changed since its summary; repeat the salvage from its first "
                     "step",
-                    disk_->get_directory());
+                    disk.get_directory());
 }
 
 Status StoredCopy::restore_snapshot(NodeState& state, ByteView* log_state) const {

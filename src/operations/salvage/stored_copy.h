@@ -11,6 +11,9 @@ inline bool is_missing_copy(const Status& status) {
   return status.code() == StatusCode::kNotFound || status.code() == StatusCode::kCorruption;
 }
 
+// Fails with kFailedPrecondition unless the fingerprints of the source on `disk` are equal.
+Status compare_fingerprints(const Disk& disk, uint64_t fingerprint, uint64_t expected_fingerprint);
+
 class StoredCopy {
  public:
   // Fails with kNotFound if `disk` is empty, foreign or incomplete, and with kCorruption if its

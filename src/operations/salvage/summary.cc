@@ -9,6 +9,7 @@
 #include "replica/fork_detector.h"
 #include "salvage/attempt_tracker.h"
 #include "salvage/stored_copy.h"
+#include "storage/checksum.h"
 #include "storage/restore_source.h"
 #include "storage/run_writer.h"
 
@@ -124,6 +125,7 @@ SourceSummary summarize_missing_source(const ClusterProcess& process, std::strin
 
 StatusOr<SourceSummary> summarize_manager_state(const ClusterProcess& process, StateValues values) {
   std::erase_if(values, [](const auto& item) { return item.second.empty(); });
+  const bool has_state = !values.empty();
   SourceSummary summary = summarize_missing_source(process, "");
   StoreEvidence& evidence = summary.evidence;
   MINITX_RETURN_IF_ERROR(extract_displaced_evidence(values, evidence));
@@ -146,6 +148,10 @@ StatusOr<SourceSummary> summarize_manager_state(const ClusterProcess& process, S
     }
     summary.finished_ballots.push_back(
         record.own_ballot == record.ballot ? record.copies.finished_ballot : 0);
+  }
+  // A restart alone changes other values, which the plan does not use.
+  if (has_state) {
+    summary.copy.fingerprint = compute_checksum(encode(evidence, summary.finished_ballots)) | 1;
   }
   return summary;
 }

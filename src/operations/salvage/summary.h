@@ -49,7 +49,8 @@ struct LocalCommit {
 };
 
 struct CopySummary {
-  // StoredCopy::compute_fingerprint, or 0 if the directory has no copy.
+  // StoredCopy::compute_fingerprint, or a hash of a manager's evidence. It is 0 if the directory
+  // has no copy and no state.
   uint64_t fingerprint = 0;
   // The directory may be a clone of another replica's, so it counts toward no quorum.
   bool has_other_address = false;
