@@ -5,8 +5,6 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 
 | Bug | Entry |
 |---|---|
-| CACHE2 | [mount-directory-moves](../mount-directory-moves.md) |
-| EXCL1 | [excluded-replicas](../excluded-replicas.md) |
 | KB17, KB18 | [impossibility-arguments](../impossibility-arguments.md) |
 | PAD1, POLL1, TRUNC1 | [mount-kernel-limits](../mount-kernel-limits.md) |
 
@@ -45,6 +43,25 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [PR11](PR11.md) | a result listed only the first failure of its participant |
 | [SHARE1](SHARE1.md) | one open vote stops a node with a small `max_queued_request_bytes` |
 | [UNR3](UNR3.md) | abandoned reservations of many clients delayed a range's updates |
+| [LX2](LX2.md) | a failed compare omitted a failed allocation |
+| [DX1](DX1.md) | behind one lock in doubt, an update took a time quadratic in the waiters |
+| [DX11](DX11.md) | the exit of a client with many reads behind one lock blocked the primary |
+| [REV2](REV2.md) | a proxy in its own PID namespace deposed a primary that ran a large update |
+| [BX4](BX4.md) | a paused coordinator's lock stayed while another node loaded its image |
+| [BX6](BX6.md) | a silent coordinator's queued updates took a hot lock one by one |
+| [BX7](BX7.md) | the kill of the coordinator of a 100-node update stalled the whole cluster |
+| [BX8](BX8.md) | an allocation waited for a stopped node although other bits became free |
+| [CX1](CX1.md) | a retry loop that compared one contended word and modified another starved |
+| [CX7](CX7.md) | a durable loop that read before each retry starved beside early loops |
+| [DX3](DX3.md) | reads with many items made a primary grow by 5 MiB per open request |
+| [DX4](DX4.md) | masked writes during a sync stall cost 48 bytes per byte of their masks |
+| [DX7](DX7.md) | after timeouts, each prepare listed all of its client's unresolved attempts |
+| [DX8](DX8.md) | an update with many items that did not commit left its pages resident |
+| [DX9](DX9.md) | scattered reads of an empty node left up to 2 GiB of page tables |
+| [BX5](BX5.md) | a client that closed during a read of a paused node left its locks on healthy nodes |
+| [CY3](CY3.md) | a client that was cut off from one node could not read durable bytes of another |
+| [KB30-idle](KB30-idle.md) | a new update of an idle client without a background thread stayed unknown for good |
+| [BX3](BX3.md) | after the graceful stop of a sole replica, bytes of other nodes were unreadable |
 
 ## Early results
 
@@ -62,6 +79,9 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [PASS2](PASS2.md) | a crash during a burst of large reads undid an early result older than 200 ms |
 | [TAIL1, TAIL4](TAIL1-TAIL4.md) | bursts of small early updates were still undone after more than 200 ms |
 | [UNDO1](UNDO1.md) | the time of a rollback was quadratic in its depth |
+| [BX1](BX1.md) | a crash during a long undo lost early results up to 566 ms old |
+| [SX3](SX3.md) | the retirement of many commits delayed early results, and deposed the primary (SX4) |
+| [LX1](LX1.md) | a kill after a pause undoes early results that are as old as the pause (*open*) |
 
 ## Storage
 
@@ -93,6 +113,19 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [ST9](ST9.md) | a follower on disk never freed a chunk that was overwritten with zeros |
 | [ST10](ST10.md) | replicas crashed under the documented `ulimit -v` |
 | [WIT3, WIT5](WIT3-WIT5.md) | a sole replica missed files that were moved, or removed during a repair |
+| [COPY1](COPY1.md) | a copy over one data directory destroyed a durable update of another node (*open* as COPY2) |
+| [JY4](JY4.md) | an old copy of an idle follower still overwrote the shared journal |
+| [GX1](GX1.md) | a moved sole replica gave durable results before its copied files were synced |
+| [CY1](CY1.md) | a voter lost a durable update to one flipped bit in its journal's last frame |
+| [SY1](SY1.md) | the journal position in a follower's metadata could lag without bound |
+| [JX3](JX3.md) | the journal of a follower that crashed just before its grant kept changing |
+| [REV13](REV13.md) | two replicas of one node linked one journal |
+| [REV9](REV9.md) | a follower exited if the seal of its journal found no space |
+| [DX2](DX2.md) | with syncs of 21 to 60 ms, a checkpoint wrote one block per sync |
+| [DX5](DX5.md) | under sparse writes, a follower on disk held its whole image in memory |
+| [DX6, DX10, DX12](DX6-DX10-DX12.md) | a replica needs more address space than documented (*open*) |
+| [JX1, JX2](JX1-JX2.md) | the host journal stays unused on one host (*open*) |
+| [CY4](CY4.md) | removed `membership.*` files were not rewritten |
 
 ## Replication and elections
 
@@ -132,6 +165,9 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [W14](W14.md) | with a read lease, a stopped clock gives stale reads |
 | [W18](W18.md) | ballots can run out, and a copy can repeat (*open*) |
 | [WIT6](WIT6.md) | a read of over 8,192 pages failed while the followers' disks were full |
+| [REV12](REV12.md) | the last bytes of a large write entered a follower's log as a batch |
+| [REV5](REV5.md) | a proxy confirmed a deposed primary's read for a dead follower |
+| [CY2](CY2.md) | a primary with an unreadable checkpoint never handed over |
 
 ## Managers and membership
 
@@ -182,6 +218,25 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [TOOL10](TOOL10.md) | an added node that was started without `format` never served |
 | [TOOL12](TOOL12.md) | a new host ignored the cluster's base port |
 | [UNR1](UNR1.md) | a client refused the bytes of an enlarged node after the managers had lost their state |
+| [SX1](SX1.md) | after `release` on a copy, the old and the new host both served |
+| [GX5](GX5.md) | a node that was restored from a salvage restarted without any witness |
+| [RX6](RX6.md) | a replacement that had failed to sync gave a node two serving majorities |
+| [GX8](GX8.md) | a failed replacement took effect later, and evicted the only current copy |
+| [PD13](PD13.md) | a rebuilt host and its former machine both voted |
+| [RX2](RX2.md) | a replaced manager gave a deposed primary a majority |
+| [RX7](RX7.md) | a replaced replica of two served its old bytes |
+| [EXCL1](EXCL1.md) | reverted managers restored an exclusion |
+| [KEY1](KEY1.md) | a change of the cluster token voided the proofs of running clients |
+| [REV4](REV4.md) | the hand-over for an image on disk stopped a serving node |
+| [RX1](RX1.md) | commits waited for a manager after a partition of 8 s |
+| [RX3](RX3.md) | a reverted manager made restarts wait for a planned node |
+| [RX4](RX4.md) | an emptied manager made a planned node a member |
+| [RX5](RX5.md) | a manager's move bound the directories of planned replicas |
+| [RX8](RX8.md) | a failback postponed an exclusion |
+| [LX4](LX4.md) | a follower with a frozen disk was never excluded |
+| [GX4](GX4.md) | no command moved a manager that was lost just after `add-managers` |
+| [QY1](QY1.md) | a replica in a crash loop kept its node from restarting |
+| [CY5](CY5.md) | a manager with only its changes file counted as having a state |
 
 ## Old disks and forced recovery
 
@@ -276,6 +331,26 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [TOOL9](TOOL9.md) | concurrent restores from one backup directory failed |
 | [TRACE2](TRACE2.md) | a backup stopped a node whose primary had no link to the manager |
 | [W39](W39.md) | a read-only backup could not be inspected or restored |
+| [GX2](GX2.md) | a salvage took a node from a replaced replica, and called it lossless |
+| [GX3](GX3.md) | `cutover` succeeded beside an unmounted disk, and the old cluster served again |
+| [GX7](GX7.md) | outdated summaries of destroyed hosts proved a lagging replica complete |
+| [OX4](OX4.md) | `salvage plan --without HOST` took nodes from that host |
+| [GX6](GX6.md) | a salvage joined nodes of different backups |
+| [OX9](OX9.md) | a backup across a revert joined two histories |
+| [PB3](PB3.md) | a backup that was slower than the writes never ended |
+| [OX2](OX2.md) | one damaged bit in a backup's log blocked its salvage |
+| [OX5](OX5.md) | `salvage plan` refused a large summary |
+| [OX7](OX7.md) | a repeated `salvage plan` split the backup id |
+| [OUT3](OUT3.md) | a salvage called an intact copy damaged |
+| [OY1](OY1.md) | a restore joined two backups after its path had changed |
+| [OY2](OY2.md) | a repeated `salvage export` accepted a cluster that had served since |
+| [OY5](OY5.md) | a salvage zeroed bytes that another replica had intact |
+| [OY10](OY10.md) | `fs check --backup` failed on backups of 0.2.1 or earlier |
+| [OX3](OX3.md) | a replica of another backup kept running, and no command named the cause |
+| [OY7](OY7.md) | a salvage tears a durable update whose parts all survive (partly fixed) |
+| [SALV1](SALV1.md) | a salvage can apply an update that its client saw aborted (*open*) |
+| [SALV2](SALV2.md) | two histories with equal LSNs had one salvage fingerprint |
+| [OX1](OX1.md) | a client from before a repeated restore stopped every node |
 
 ## Client libraries and commands
 
@@ -317,6 +392,29 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [TOOL5](TOOL5.md) | `down` stopped another cluster on the same data root |
 | [TOOL13](TOOL13.md) | `inspect` ignored a damaged membership file |
 | [UNR2](UNR2.md) | Ctrl-C could leak a Python call |
+| [CX2](CX2.md) | after a skipped indirect read, empty minitransactions had an unknown outcome |
+| [CX3](CX3.md) | an older, unread membership made a client reject a valid item |
+| [JY3](JY3.md) | a deposed manager confirmed its old membership |
+| [CX4](CX4.md) | a client whose file listed a planned node ignored every membership |
+| [LX5](LX5.md) | a timeout turned a valid item into an invalid argument |
+| [CX5](CX5.md) | behind a slow callback, the next one got "committed" for an update that was long undone |
+| [JY1](JY1.md) | withheld early results filled the table of unknown outcomes |
+| [JY2](JY2.md) | a withheld result that was durable waited for another node's disk |
+| [CX6](CX6.md) | many pending `get_outcome` calls stopped a client |
+| [LX6](LX6.md) | early calls that nobody had awaited took quadratic time |
+| [PD5](PD5.md) | without a leading manager, a partitioned node counted as available |
+| [PD7](PD7.md) | nodes that committed were down while the leader reached no replica |
+| [PD6](PD6.md) | a broken link between two followers was healthy |
+| [REP5](REP5.md) | the failed disk of an idle manager was healthy |
+| [PD2](PD2.md) | the exporter reported canceled nodes as down |
+| [PD11](PD11.md) | durable reads of several nodes were counted as early |
+| [PD1](PD1.md) | no alert fired for a manager that could not store its state |
+| [PD9](PD9.md) | the rollback alert was silent after an outage of over five minutes |
+| [OX8](OX8.md) | one read-only disk kept `up` from starting the other replicas |
+| [PB7](PB7.md) | `Rack-A` beside `rack-a` was another zone |
+| [PD12](PD12.md) | the smallest `max_buffer_bytes` stopped an idle cluster |
+| [PD14](PD14.md) | `add-nodes` gave new replicas the port of `proxy_port` |
+| [BUF5](BUF5.md) | a request above `max_buffer_bytes` times out without its cause |
 
 ## The file-system library
 
@@ -338,9 +436,38 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [LEASE13](LEASE13.md) | a truncation above 32 MiB stopped midway, and its error said that it had committed |
 | [MNT19](MNT19.md) | the shared locks of several dead mounts expired one after another |
 | [MNT20](MNT20.md) | `fs check` accepted data beyond a file's size |
-| [SPILL1](SPILL1.md) | a full node's inodes and blocks can go to a stopped node (*open*) |
+| [SPILL1](SPILL1.md) | a full node's inodes and blocks can go to a stopped node |
 | [TOOL2](TOOL2.md) | the first mount after an upgrade from 0.2.1 overwrote other data on an added node |
 | [USER4](USER4.md) | after a write from a clock that was ahead, later writes changed no time |
+| [FX1](FX1.md) | a rollback during `remove_pool` left a removed pool that still allocated |
+| [FX2](FX2.md) | a second rollback freed a removed file that was still open |
+| [FX3](FX3.md) | a format succeeded although a rollback had undone a part of its erasure |
+| [FX4](FX4.md) | a paused reader of an open external file got another file's bytes |
+| [FX5](FX5.md) | the locals of a failed coroutine were destroyed after its caller had continued |
+| [FX6](FX6.md) | a truncation reported "did not commit" after it had removed 32 MiB |
+| [FX7](FX7.md) | an existing inode on an unknown node gave `ESTALE` in an outage |
+| [FX8](FX8.md) | `create` succeeded in a removed pool |
+| [FX9](FX9.md) | `set_xattr` gave `ENOSPC` with 1,300 free cells |
+| [FX10](FX10.md) | `fs usage` reported a stopped node as available |
+| [FX11](FX11.md) | queued opens each took a full timeout, and blocked opens on serving nodes |
+| [FX12](FX12.md) | a stale cache made operations wait for an unrelated node |
+| [FX13](FX13.md) | a pool that was listed as closed still allocated |
+| [FX14](FX14.md) | a failed `cancel_extent` was never repeated after an expiry |
+| [FX15](FX15.md) | the destructor returned with most of its locks held |
+| [FX16](FX16.md) | a dead client's removed files stayed for minutes |
+| [FX17](FX17.md) | a write under a lock left a gap map |
+| [FX18](FX18.md) | the change time decreased by seconds with one clock |
+| [FY3](FY3.md) | a running writer's allocation counted as abandoned after a power loss |
+| [FY4](FY4.md) | a repeated publication got `EAGAIN` for its own commit |
+| [FY5](FY5.md) | `truncate` failed with `ETXTBSY` after it had removed a part of the file |
+| [FY11](FY11.md) | a rename committed after the write before it was rolled back |
+| [FY12](FY12.md) | a closed program gave `ETXTBSY` while an unrelated node was down |
+| [OX6](OX6.md) | the file system adopted bytes that `load` had just written |
+| [OY9](OY9.md) | the upgrade of a file system of 0.2.1 dropped a group with files |
+| [PB4](PB4.md) | the example for external pools overwrote other files |
+| [PB6](PB6.md) | `fs check --json` aborted on a name that is not UTF-8 |
+| [POOL1](POOL1.md) | after a restore or salvage, an external file can point to reused blocks (*open*) |
+| [POOL2](POOL2.md) | `free-abandoned` does not fence a paused writer (*open*) |
 
 ## The mount
 
@@ -436,6 +563,35 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [USER7](USER7.md) | `getcwd` gave `ENOENT` after an outage of the directory's node |
 | [USER8](USER8.md) | a daemon's offset was wrong after an append that followed another mount's truncation |
 | [WAIT1](WAIT1.md) | a write gave `EIO` after its node had returned |
+| [MX1](MX1.md) | an outage during a large append duplicated 1 MiB, and no call reported an error |
+| [MX2](MX2.md) | a handled signal in an outage gave wrong answers, such as `EINTR` for a create that had succeeded |
+| [MX9](MX9.md) | an interrupted unlock gave `EINTR`, and took effect later |
+| [PB1](PB1.md) | after a restart of the mount, an old file handle opened another file |
+| [OUT2](OUT2.md) | with `--allow-other`, any user cleared the set-id bits of root's file |
+| [OUT5](OUT5.md) | the mount took user 0 for all capabilities |
+| [MX3](MX3.md) | readahead on a write-only descriptor deadlocked the whole mount |
+| [PB2](PB2.md) | under an on-access scanner, an append deadlocked until `--timeout` |
+| [MX5](MX5.md) | after another mount's rename of a directory, `mkdir` of the new name gave `ESTALE` |
+| [MX7](MX7.md) | after another mount's rename of a working directory, `getcwd` gave `ENOENT` |
+| [MX10](MX10.md) | with `--cache-timeout`, `open` gave `ENOTDIR` below a directory that had replaced a file |
+| [MX6](MX6.md) | an ordinary user could write nothing to the file system that this user had created |
+| [MX8](MX8.md) | on a sole mount, the `ftruncate` after a failed `fallocate` gave `EINTR` |
+| [MX11](MX11.md) | a sole unprivileged mount gave lasting `ESTALE` after its own truncation |
+| [MX13](MX13.md) | an unprivileged mount stalled for 2 s at a directory with a new mode and name |
+| [MX4](MX4.md) | renames that waited for a node blocked all other renames between directories, for one timeout each |
+| [MX12](MX12.md) | a timed-out write keeps another process's lock on a healthy node (*open*) |
+| [PB5](PB5.md) | a write through another mount or a hard link breaks no lease (*open*) |
+| [FY8](FY8.md) | a lock relative to `SEEK_END`, `copy_file_range` and `FIONREAD` miss another mount's append (*open*) |
+| [FY1](FY1.md) | beside a truncation on the same mount, a copy had the old length and only zeros |
+| [FY2](FY2.md) | a failed asynchronous write undid another mount's `fallocate` |
+| [FY6](FY6.md) | beside another mount's truncations, `sendfile` copied zeros that the file never had |
+| [FY9](FY9.md) | a continued listing returned names whose removal had returned |
+| [FY10](FY10.md) | after a pause of its mount, a cached mapping mixed two versions of its file |
+| [MY1](MY1.md) | a second writer of equal bytes took the error of a split append |
+| [MY2](MY2.md) | `stat` gave `EIO` while a truncated log grew under a reader |
+| [MY3](MY3.md) | an ordinary user's mount never freed a removed file that a helper had reached |
+| [MY4](MY4.md) | appends and renames in the root directory of an ordinary user's mount took 2 s each |
+| [MY5](MY5.md) | a call gave `EIO` early, because its thread's previous call had waited for a lock |
 
 ## Hosts and security
 
@@ -465,6 +621,13 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [PX6](PX6.md) | one unauthenticated request made the exporter allocate 1 GiB |
 | [TOOL11](TOOL11.md) | `postinst` reset permissions, and failed if the group existed |
 | [UNIT1](UNIT1.md) | `systemctl stop minitx.target` returned while the servers still ran |
+| [OUT1](OUT1.md) | a follower of root linked any file that its proxy offered |
+| [REV10](REV10.md) | a proxy that could start no thread aborted |
+| [ENLARGE1](ENLARGE1.md) | `enlarge` was refused after a replica's descriptor limit was lowered |
+| [PD10](PD10.md) | root's `down` signaled any process whose lock file the service user's `cluster.toml` named |
+| [PD3](PD3.md) | root's `up` and `down` created files wherever the service user's `cluster.toml` pointed |
+| [PD4](PD4.md) | root's `fs check` created its temporary files through another user's link |
+| [PD8](PD8.md) | any local user could block each edit of `cluster.toml` |
 
 ## Tests and the simulator
 
@@ -479,3 +642,4 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [TEST1](TEST1.md) | two concurrent tests chose the same ports |
 | [TEST2](TEST2.md) | `status` was healthy before the first manager knew of the added ones |
 | [TEST3](TEST3.md) | five tests failed when a process or a sync was delayed |
+| [SEED1](SEED1.md) | tests of `replica_test` failed with other seeds |
