@@ -6,7 +6,9 @@
 
 **Cause.** The test for a blocked log counted the header of the open frame as unsynced, and never held. The window also could not grow once the disk's fixed latency alone exceeded its 40 ms.
 
-**Fix.** The log counts as blocked when its last record is synced, until the checkpoint ends. A window may take 40 ms more than one block takes, up to 100 ms, and grows by at least a block. The slowest update of that run then takes 2.7 s.
+**Fix.** A window may take 40 ms more than one block takes, up to 100 ms, and grows by at least a block. The rule for a blocked log is gone.
+
+**Failed attempt.** Making that rule hold gave windows of up to 10 s, which other nodes on the disk had to wait for: [LY1](LY1.md).
 
 **Cost.** None measured; `BackgroundWriteTest` still holds.
 

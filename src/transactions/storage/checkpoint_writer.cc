@@ -36,8 +36,6 @@ CheckpointWriter::CheckpointWriter(StorageContext& context, CheckpointStore& sto
   set_due_bytes(context.statistics.checkpoint_stored_bytes / kCompactionPeriod);
 }
 
-CheckpointWriter::~CheckpointWriter() { context_.background_allowance.set_log_blocked(false); }
-
 void CheckpointWriter::set_due_bytes(uint64_t checkpoint_bytes) {
   due_bytes_ = std::clamp(kLogToCheckpointRatio * checkpoint_bytes,
                           context_.options.min_checkpoint_log_bytes,
@@ -92,8 +90,6 @@ void CheckpointWriter::run_step() {
   while (has_more_lines() && step_extents_.size() < factor * kStepExtentCount &&
          step_buffer_.get_size() < factor * context_.options.step_bytes && copy_next_extent()) {
   }
-  context_.background_allowance.set_log_blocked(is_blocking_updates() &&
-                                                log_.get_synced_lsn() == log_.get_last_lsn());
   if (step_extents_.empty()) {
     if (!has_more_lines()) return finish_copying();
     return timer_.start_after(kLoadPollInterval, [this] { run_step(); });
@@ -216,7 +212,6 @@ void CheckpointWriter::finish_checkpoint() {
   phase_ = Phase::kIdle;
   is_request_running_ = is_repair_expedited_ = false;
   earlier_written_bytes_ = 0;
-  context_.background_allowance.set_log_blocked(false);
   StorageStatistics& statistics = context_.statistics;
   set_due_bytes(statistics.checkpoint_written_bytes - begin_written_bytes_);
   ++statistics.checkpoint_count;

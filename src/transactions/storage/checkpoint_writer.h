@@ -18,7 +18,6 @@ class CheckpointWriter {
   // Calls `on_finished` after each checkpoint.
   CheckpointWriter(StorageContext& context, CheckpointStore& store, MemoryImage& image, Log& log,
                    Task on_finished);
-  ~CheckpointWriter();
 
   bool is_due() const;
   // Makes a checkpoint due for a damaged chunk, however short the log is.

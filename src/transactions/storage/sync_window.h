@@ -19,13 +19,10 @@ class BackgroundAllowance {
     previous_latency_ = std::exchange(latency_, latency);
     frame_bytes_ = frame_bytes;
   }
-  // A blocked log has no unsynced record, and its node accepts no update.
-  void set_log_blocked(bool is_blocked) { is_log_blocked_ = is_blocked; }
 
   // Returns how long a window may take. After two slow syncs no early result is unsynced, and a
   // short window would spend all its time on the disk's fixed latency.
   Duration get_window_time() const {
-    if (is_log_blocked_) return kBlockedWindowTime;
     const Duration latency = std::min(latency_, previous_latency_);
     return latency > kSlowSyncLatency ? kSlowWindowFactor * latency : kEarlyWindowTime;
   }
@@ -38,14 +35,12 @@ class BackgroundAllowance {
 
  private:
   static constexpr Duration kEarlyWindowTime = 40ms;
-  static constexpr Duration kBlockedWindowTime = 10s;
   static constexpr int kSlowWindowFactor = 4;
   static constexpr uint64_t kMaxInitialBytes = uint64_t{32} << 10;
 
   Duration latency_{};
   Duration previous_latency_{};
   uint64_t frame_bytes_ = 0;
-  bool is_log_blocked_ = false;
 };
 
 // The writer syncs after each window. A window has the size of the previous one, scaled to the

@@ -47,6 +47,32 @@ TEST(CheckpointRateTest, WindowGrowsOnADiskWithAFixedLatency) {
   }
 }
 
+// Other nodes may share the disk, and have early results.
+TEST(CheckpointRateTest, BlockingCheckpointDelaysOtherSyncsLittle) {
+  SimulatedWorld world(1);
+  TestReplica replica(world,
+                      {.min_checkpoint_log_bytes = 1 << 20, .max_checkpoint_log_bytes = 1 << 20});
+  ASSERT_THAT(replica.start(), IsOk());
+  replica.runs_checkpoints = false;
+  replica.append_write(0, Bytes(16 << 20, 'x'));
+  replica.sync_log();
+  replica.sync_random_writes(3);
+  replica.disk.get_options().cache_drain_time_per_kibibyte = 100us;
+  const auto other_file = replica.mount->open_file("other", OpenMode::kCreateIfMissing);
+  replica.storage->set_persisted_lsn(replica.synced_lsn);
+  replica.begin_checkpoint();
+  ASSERT_FALSE(replica.storage->get_write_status().ok());
+  Duration max_latency{};
+  while (replica.storage->is_checkpoint_running()) {
+    const WorldTime start_time = world.get_time();
+    bool is_synced = false;
+    (*other_file)->sync([&](const Status&) { is_synced = true; });
+    ASSERT_TRUE(world.run_until([&] { return is_synced; }, kTestTimeout));
+    max_latency = std::max<Duration>(max_latency, world.get_time() - start_time);
+  }
+  EXPECT_LT(max_latency, 100ms);
+}
+
 TEST(DeferredWritesTest, OverwritesDoNotAccumulate) {
   DeferredWrites writes;
   Bytes expected(8192, '\0');
