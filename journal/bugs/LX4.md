@@ -6,7 +6,7 @@
 
 **Cause.** The follower answered heartbeats, and so counted as voting.
 
-**Fix.** It counts as voting only while its disk is healthy, or it has every persisted record.
+**Fix.** It counts as voting only while its disk is healthy, or it has every persisted record. A new primary inherits the time for which it has lagged, as in [RX8](RX8.md).
 
 **Cost.** None.
 

@@ -49,7 +49,7 @@ NodeSupervisor::NodeSupervisor(NodeId node_id, const ManagerOptions& options, Sc
       failback_policy_(options, scheduler, [this] { run_election_step(); }),
       election_timer_(scheduler),
       quorum_poll_timer_(scheduler) {
-  for (ReplicaView& replica : replicas_) replica.report_time = scheduler.get_time();
+  for (ReplicaView& replica : replicas_) replica.syncing_time = scheduler.get_time();
   witnesses.add_node(node_id, is_inherited);
   if (!is_inherited_) witnesses.confirm_state(node_id);
   detector.add_node(node_id);
@@ -91,8 +91,10 @@ void NodeSupervisor::attach_replica(size_t index, Generation generation, Message
   const bool keeps_polls = evidence.election &&
                            replicas_[index].reconnect_deadline != TimePoint::min() &&
                            find_quorum(evidence, classify_copies(evidence)) != QuorumKind::kNone;
-  replicas_[index] = {
-      .channel = &channel, .generation = generation, .attach_round = host_.get_round()};
+  replicas_[index] = {.channel = &channel,
+                      .syncing_time = replicas_[index].syncing_time,
+                      .generation = generation,
+                      .attach_round = host_.get_round()};
   witnesses_.record_connection(node_id_, index);
   if (keeps_polls) return;
   last_attach_time_ = scheduler_.get_time();
@@ -101,7 +103,7 @@ void NodeSupervisor::attach_replica(size_t index, Generation generation, Message
 
 void NodeSupervisor::detach_replica(size_t index, bool is_member) {
   const bool may_reconnect = is_member && !replicas_[index].report.status.is_stopping;
-  replicas_[index] = {.report_time = replicas_[index].report_time};
+  replicas_[index] = {.syncing_time = replicas_[index].syncing_time};
   if (may_reconnect) {
     replicas_[index].reconnect_deadline = scheduler_.get_time() + options_.reconnect_timeout;
   }
@@ -127,6 +129,10 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   if (report.status.statistics.empty()) move_statistics(old_status, replica.report.status);
   replica.is_unresponsive = false;
   replica.report_time = scheduler_.get_time();
+  if (!report.status.declines_promotion ||
+      report.status.synced_lsn >= report.status.persisted_lsn) {
+    replica.syncing_time = replica.report_time;
+  }
   if (index == 0) failback_policy_.record_preferred_replica(report.status, get_stored_ballot());
   detect_lag(replica.report.status);
   if (is_first_report && report.awaits_confirmation) {
@@ -325,7 +331,7 @@ void NodeSupervisor::promote_replica(size_t index) {
   Promote promotion{open.ballot, replicas_[index].report.status.last_lsn, list_required_positions(),
                     get_stored_exclusion()};
   for (const ReplicaView& replica : replicas_) {
-    promotion.report_ages.push_back(scheduler_.get_time() - replica.report_time);
+    promotion.report_ages.push_back(scheduler_.get_time() - replica.syncing_time);
   }
   replicas_[index].channel->send(promotion);
   const CopyStates copies = classify_copies(collect_evidence());

@@ -103,6 +103,8 @@ class NodeSupervisor {
     Report report;
     bool is_unresponsive = false;
     TimePoint report_time;
+    // Of the last report in which the replica did not lag with a stalled or full disk.
+    TimePoint syncing_time;
     TimePoint reconnect_deadline = TimePoint::min();
     Generation generation = 0;
     uint64_t attach_round = 0;

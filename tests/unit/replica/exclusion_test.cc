@@ -160,6 +160,17 @@ TEST_F(ExclusionTest, FailbackDoesNotPostponeTheExclusion) {
   EXPECT_TRUE(get_node_status().replicas[2].is_excluded);
 }
 
+TEST_F(ExclusionTest, FailoverDoesNotPostponeTheExclusionOfAFrozenDisk) {
+  start_cluster(3);
+  get_replica(2).disk.set_stalled(true);
+  increment_counter();
+  world_.run_for(5s);
+  get_replica(0).kill();
+  start_machine(get_replica(0));
+  world_.run_for(5s);
+  EXPECT_TRUE(get_node_status().replicas[2].is_excluded);
+}
+
 TEST_F(ExclusionTest, NoExclusionStartsWithoutAManager) {
   start_cluster(3);
   increment_counter();
