@@ -132,6 +132,8 @@ def test_node_of_a_later_backup_is_refused(start_cluster):
 def test_replaced_replica_with_its_own_cluster_file_is_not_lossless(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=2)
     old_file_text = cluster.cluster_file.read_text()
+    # Both replicas then have a log with the node's failure entry.
+    cluster.run("write", 0, 0, "old", "--timeout", "60s")
     cluster.stop("--kill", "--node", 0, "--replica", 1)
     cluster.run("replace", "--node", 0, "--replica", 1, "--with", "127.0.0.1")
     cluster.run("write", 0, 0, "new", "--timeout", "60s")
@@ -140,5 +142,5 @@ def test_replaced_replica_with_its_own_cluster_file_is_not_lossless(start_cluste
         shutil.rmtree(directory)
     cluster.cluster_file.write_text(old_file_text)
     report = cluster.run_json("salvage", "--dry-run")
-    with expect_known_bug("GX2"):
+    with expect_known_bug("GX2", is_race=True):
         assert not report["is_lossless"]
