@@ -136,6 +136,26 @@ TEST_F(SingleConfigurationTest, ManagerLeadsAfterAMoveThatOneOfTwoReplicasHasSto
   EXPECT_KNOWN_BUG("GX9", EXPECT_EQ(get_manager().fatal_error.message(), ""));
 }
 
+// Replica 1 syncs the replacement, and hears nothing of its withdrawal.
+TEST_F(SingleConfigurationTest, WithdrawnReplacementStaysWithdrawnAfterARestart) {
+  start_cluster(3);
+  increment_counter();
+  const Machines others = {&get_manager(), &get_replica(0), &get_replica(2)};
+  for (const TestMachine* other : others) {
+    world_.get_network().block_link(get_replica(1).address, other->address);
+  }
+  ASSERT_THAT(replace_last_replica().message(), testing::HasSubstr("too few replicas have"));
+  const auto has_old_replica = [&] {
+    return get_node_status().config.replicas[2].address == get_replica(2).address;
+  };
+  wait_until(has_old_replica);
+  for (TestMachine& machine : machines_) machine.kill();
+  world_.get_network().heal_partitions();
+  for (TestMachine& machine : machines_) start_machine(machine);
+  world_.run_for(10s);
+  EXPECT_KNOWN_BUG("QY3", EXPECT_TRUE(has_old_replica()));
+}
+
 TEST_F(SingleConfigurationTest, UndecidedReplacementIsWithdrawnIfTheOldReplicaRuns) {
   start_cluster(3);
   increment_counter();
