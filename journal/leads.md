@@ -44,3 +44,4 @@ Independent model-run tests also reported these from reading the code. They are 
 - `..` might give a lasting `ESTALE` if a directory's new parent reuses the old parent's inode number.
 - `cutover` does not check the managers' state in etcd.
 - A killed editor of root might leave a `cluster.toml.lock` that blocks the other users of a group-writable directory.
+- About 8 s after one host's disk froze, the links between the healthy hosts dropped and their nodes failed over, in 2 of 2 runs with the host journal. The cause is unknown.

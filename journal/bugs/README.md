@@ -126,6 +126,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [DX6, DX10, DX12](DX6-DX10-DX12.md) | a replica needs more address space than documented (*open*) |
 | [JX1, JX2](JX1-JX2.md) | the host journal stays unused on one host (*open*) |
 | [CY4](CY4.md) | removed `membership.*` files were not rewritten |
+| [LY1](LY1.md) | a blocking checkpoint let a power loss undo old early results of another node |
 
 ## Replication and elections
 
@@ -219,6 +220,8 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [TOOL12](TOOL12.md) | a new host ignored the cluster's base port |
 | [UNR1](UNR1.md) | a client refused the bytes of an enlarged node after the managers had lost their state |
 | [SX1](SX1.md) | after `release` on a copy, the old and the new host both served |
+| [LY3](LY3.md) | `status --check` passes with a broken link between two standby managers (*open*) |
+| [QY3](QY3.md) | a withdrawn replacement takes effect after a restart (*open*) |
 | [GX5](GX5.md) | a node that was restored from a salvage restarted without any witness |
 | [RX6](RX6.md) | a replacement that had failed to sync gave a node two serving majorities |
 | [GX8](GX8.md) | a failed replacement took effect later, and evicted the only current copy |
@@ -351,6 +354,8 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [SALV1](SALV1.md) | a salvage can apply an update that its client saw aborted (*open*) |
 | [SALV2](SALV2.md) | two histories with equal LSNs had one salvage fingerprint |
 | [OX1](OX1.md) | a client from before a repeated restore stopped every node |
+| [OY3](OY3.md) | a replaced manager proved a stale replica complete |
+| [TY2](TY2.md) | `cutover` accepted an outdated summary of a manager |
 
 ## Client libraries and commands
 
@@ -563,6 +568,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [USER7](USER7.md) | `getcwd` gave `ENOENT` after an outage of the directory's node |
 | [USER8](USER8.md) | a daemon's offset was wrong after an append that followed another mount's truncation |
 | [WAIT1](WAIT1.md) | a write gave `EIO` after its node had returned |
+| [LY2](LY2.md) | after `fsync` had reported a split append, each new descriptor's write of those bytes gave `EIO` |
 | [MX1](MX1.md) | an outage during a large append duplicated 1 MiB, and no call reported an error |
 | [MX2](MX2.md) | a handled signal in an outage gave wrong answers, such as `EINTR` for a create that had succeeded |
 | [MX9](MX9.md) | an interrupted unlock gave `EINTR`, and took effect later |

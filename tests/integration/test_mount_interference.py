@@ -5,6 +5,7 @@ import errno
 import os
 import select
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import wait_until
 from mounts import (
@@ -60,6 +61,35 @@ def test_a_second_writer_takes_no_error_of_a_split_append(single_node, tmp_path)
             assert large_writer.wait(timeout=60) in [0, errno.EIO]
         size = (right / "file").stat().st_size
     assert size <= large_bytes + small_bytes
+
+
+def fail_split_append(cluster, descriptor, observed_path):
+    """Returns whether an outage has cut an append short, and fsync has reported that."""
+    os.ftruncate(descriptor, 0)
+    with ThreadPoolExecutor() as executor:
+        append = executor.submit(os.write, descriptor, bytes(32 << 20))
+        while not append.done() and observed_path.stat().st_size == 0:
+            pass
+        with pause_process(cluster.get_primary(0)["pid"]):
+            is_counted = append.exception() is None
+    observed_path.stat()
+    return get_error_number(os.fsync, descriptor) == errno.EIO and is_counted
+
+
+def write_zero_byte(path):
+    with open_descriptor(path, os.O_WRONLY) as descriptor:
+        os.pwrite(descriptor, b"\0", 0)
+
+
+def test_a_split_append_that_fsync_has_reported_fails_no_later_opens(single_node, tmp_path):
+    with mount_twice(single_node, tmp_path, "--timeout", "3s") as (left, right):
+        (left / "file").touch()
+        with open_descriptor(left / "file", os.O_WRONLY | os.O_APPEND) as descriptor:
+            wait_until(
+                lambda: fail_split_append(single_node, descriptor, right / "file"), "a short count"
+            )
+            error_numbers = [get_error_number(write_zero_byte, left / "file") for _ in range(10)]
+    assert error_numbers == [0] * 10
 
 
 def copy_first_page(descriptor):

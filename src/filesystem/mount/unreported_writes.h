@@ -33,11 +33,13 @@ class UnreportedWrites {
 
   // Returns whether a write of `data` may repeat a record, and so must fail. The repetition can use
   // another handle or thread, so each writer of those bytes fails once. Only the writer of the
-  // record ends it. `is_reported` means that the caller gets the error.
+  // record ends it, and an fsync limits it to its handle. `is_reported` means that the caller gets
+  // the error.
   bool refuse_repetition(fs::InodeId inode, Writer writer, ByteView data, bool is_reported) {
     const auto entry = absl::c_find_if(writes_, [&](const auto& candidate) {
       const Write& write = candidate.second;
       return write.inode == inode && !write.refused_writers.contains(writer) &&
+             (!write.is_synced || write.writer.first == writer.first) &&
              data.starts_with(ByteView(write.prefix).substr(0, data.size()));
     });
     if (entry == writes_.end()) return false;

@@ -1,0 +1,41 @@
+"""`minitx status` while the standby managers reach the leader, but not each other."""
+
+import subprocess
+import time
+
+import pytest
+
+from known_bugs import expect_known_bug
+from promises.cluster import Cluster, ClusterOptions
+from promises.environment import wait_until
+from promises.network import can_create_namespaces
+
+# Several times the timeout of a manager's peer.
+MAX_DETECTION_SECONDS = 15
+
+
+def drop_incoming_packets(source, target):
+    """Affects only the port of `target`, so the replicas on these hosts keep their links."""
+    rule = f"ip saddr {source.address.split(':')[0]} tcp dport {target.address.split(':')[1]} drop"
+    table = f"table inet cut {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"
+    subprocess.run(target.host.wrap_command(["nft", "-f", "-"]), input=table, text=True, check=True)
+
+
+def test_broken_link_between_standbys_is_a_problem(tmp_path):
+    if not can_create_namespaces():
+        pytest.skip("creating network namespaces is not permitted")
+    with Cluster(tmp_path, ClusterOptions(3, manager_count=3, use_fault_disks=False)) as cluster:
+        cluster.wait_until_healthy()
+        leader = cluster.wait_for_leading_manager()
+        first, second = [manager for manager in cluster.managers if manager is not leader]
+        drop_incoming_packets(first, second)
+        drop_incoming_packets(second, first)
+        deadline = time.monotonic() + MAX_DETECTION_SECONDS
+
+        def has_problem():
+            return cluster.execute_command("status", "--check").returncode == 1
+
+        wait_until(lambda: has_problem() or time.monotonic() > deadline, "the deadline")
+        is_reported = has_problem()
+    with expect_known_bug("LY3", is_race=True):
+        assert is_reported
