@@ -85,6 +85,17 @@ def test_an_update_at_an_old_end_of_file_needs_no_repetition(file_paths, call):
         assert result >= 0
 
 
+def test_a_truncation_to_an_old_end_of_file_usually_needs_no_repetition(file_paths):
+    """The mount gives up the correction of the kernel's size after 100 ms."""
+    results = []
+    with open_descriptor(file_paths[0], os.O_WRONLY) as local:
+        for _ in range(20):
+            file_paths[1].write_bytes(b"old")
+            results.append(LIBC.ftruncate(local, 0))
+            os.ftruncate(local, 0)
+    assert results.count(0) >= 10
+
+
 @with_mount_modes("pid-namespace")
 @pytest.mark.parametrize("update", [
     pytest.param(lambda descriptor: os.ftruncate(descriptor, 3), id="ftruncate"),

@@ -7,6 +7,11 @@
 namespace minitx::mount {
 namespace {
 
+// The update that follows prepare_truncation has its own timeout.
+constexpr Duration kSizeReadTimeout = std::chrono::seconds(1);
+// chown and fallocate cause prepare_truncation under the inode lock, which a correction needs.
+constexpr Duration kCorrectionTimeout = std::chrono::milliseconds(100);
+
 // Returns the attributes of an inode that another mount has freed just after `changes`.
 fs::Attributes make_freed_attributes(fs::Attributes attributes,
                                      const fs::AttributeChanges& changes = {}) {
@@ -144,6 +149,33 @@ Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
 
   co_return co_await cache_.reply_under_lock(request, node, request.make_observation(*current),
                                              reply);
+}
+
+Task<> AttributeService::correct_size(NodePointer node, std::shared_ptr<Clock::Time> deadline) {
+  const Clock::Time start_time = context_.clock.get_time();
+  const auto found = co_await context_.file_system.get_attributes(node->get_inode_id()).capture();
+  const KernelInode& kernel = node->kernel;
+  if (found.ok() && (kernel.min_size != found->size || kernel.max_size != found->size)) {
+    *deadline = context_.clock.get_time() + kCorrectionTimeout;
+    const Observation observed = {*found, start_time};
+    (void)co_await cache_.apply_attributes(node, observed).capture();
+  }
+  *deadline = start_time;
+  co_return kDone;
+}
+
+Task<> AttributeService::prepare_truncation(Request& request, FuseNodeId node_id) {
+  const NodePointer node = context_.nodes.get_node(node_id);
+  if (node->writable_handle_count > 0) {
+    Clock& clock = context_.clock;
+    const Duration timeout = std::min(kSizeReadTimeout, context_.options.timeout / 4);
+    const auto deadline = std::make_shared<Clock::Time>(clock.get_time() + timeout);
+    context_.requests.start_background_task(correct_size(node, deadline));
+    const std::function<bool()> is_finished = [&] { return clock.get_time() >= *deadline; };
+    co_await clock.wait_until(is_finished, timeout + kCorrectionTimeout);
+  }
+  request.send_reply(StatusReply{EOPNOTSUPP});
+  co_return kDone;
 }
 
 Task<> AttributeService::read_link(Request& request, FuseNodeId node_id) {

@@ -28,6 +28,9 @@ class AttributeService {
 
   Task<> get_attributes(Request& request, FuseNodeId node_id, AttributeUse use);
   Task<> set_attributes(Request& request, FuseNodeId node_id, AttributeUpdate update);
+  // Serves the FUSE_GETXATTR that precedes a truncation. It corrects the kernel's size, so that an
+  // ftruncate to an old size does not look like the cleanup of truncate_to_kernel_size.
+  Task<> prepare_truncation(Request& request, FuseNodeId node_id);
   Task<> read_link(Request& request, FuseNodeId node_id);
   Task<> get_usage(Request& request);
 
@@ -37,6 +40,8 @@ class AttributeService {
   // if it would undo any change of the size but that of the node's last write.
   Task<fs::Attributes> truncate_to_kernel_size(NodePointer node, fs::AttributeChanges changes,
                                                fs::UpdateOptions options);
+  // Moves `*deadline`, at which prepare_truncation stops waiting for this task.
+  Task<> correct_size(NodePointer node, std::shared_ptr<Clock::Time> deadline);
 
   Context& context_;
   KernelCache& cache_;

@@ -148,6 +148,9 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
   static constexpr auto kXattrs = &Server::xattrs;
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name,
                            size_t max_bytes) {
+    if (std::string_view(name) == "security.capability" && !is_helper_request(request)) {
+      return dispatch(request, &Server::attributes, &AttributeService::prepare_truncation, node);
+    }
     dispatch(request, kXattrs, &XattrService::get_xattr, node, name, max_bytes);
   };
   operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t max_bytes) {
