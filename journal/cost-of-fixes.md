@@ -90,3 +90,15 @@ with `measure_scale.py --nodes 16 --replicas 3 --node-size 256MiB --clients 320 
 The open loop is unchanged. The closed loop may be 10% slower. Its ranges overlap, but the two slow runs of 0.4.0 were those in which the VM waited about 100 core-seconds for its host.
 Without such waits, 0.4.0 gave 84,000 to 93,000 in five runs. 0.5.0 gave 80,000 to 91,000 in four, and 72,000 in two, which had a quarter more server CPU time per update.
 Three earlier rounds, with fa927d2 and more waits on its side, gave 62,000 to 95,000 against 50,000 to 58,000. The cause is not known.
+
+## The fixes since 0.5.0
+
+`bench fs --clients 320` on 16 nodes of three replicas, on one otherwise idle 32-core AMD EPYC VM. 0.5.0 (4854350f) and 04e39d27 ran alternately, three times each.
+A cell is the range of the first two measured seconds of those runs, after a warm-up of 2 s; the later seconds were not recorded.
+
+| Figure | 0.5.0 | With the fixes |
+|---|---|---|
+| p99 at 48,000 durable updates/s | 7.1-8.3 ms | 6.7-8.6 ms |
+| p99 at 48,000 early updates/s | 7.0-7.7 ms | 6.8-7.6 ms, and 22.5 ms in one second of a run in which the VM waited 14 s for CPUs |
+| Updates/s in a closed loop | 76,500-78,900 | 77,200-80,200 |
+| `up` of a new cluster | 0.63-0.65 s | 2.92-2.97 s |

@@ -220,6 +220,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [TOOL12](TOOL12.md) | a new host ignored the cluster's base port |
 | [UNR1](UNR1.md) | a client refused the bytes of an enlarged node after the managers had lost their state |
 | [SX1](SX1.md) | after `release` on a copy, the old and the new host both served |
+| [UP1](UP1.md) | `up` could return before the first election |
 | [LY3](LY3.md) | `status --check` passes with a broken link between two standby managers (*open*) |
 | [QY3](QY3.md) | a withdrawn replacement takes effect after a restart (*open*) |
 | [GX5](GX5.md) | a node that was restored from a salvage restarted without any witness |

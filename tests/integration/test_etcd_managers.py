@@ -446,6 +446,7 @@ def test_primary_moves_back_while_a_standby_answers(cluster, counter):
 
 def test_salvage_reads_the_evidence_in_etcd(cluster, etcd_members):
     data_directory, old_directory = cluster.directory / "data", cluster.directory / "old"
+    cluster.wait_until_healthy()
     cluster.stop()
     shutil.copytree(data_directory, old_directory)
     cluster.start()

@@ -108,8 +108,10 @@ class StartMonitor {
     const auto is_unconfirmed = [](const ManagerStatus& manager) {
       return manager.problem == kUnconfirmedManagerReason;
     };
-    return std::ranges::any_of(report_.managers, is_unconfirmed) &&
-           std::ranges::none_of(client_.get_cluster_report().status.nodes, has_majority);
+    if (std::ranges::none_of(report_.managers, is_unconfirmed)) return false;
+    // A leader that was elected since report_ calls a replica down until it has registered.
+    const ClusterReport report = client_.get_cluster_report();
+    return !report.has_leader() && std::ranges::none_of(report.status.nodes, has_majority);
   }
 
   Readiness get_manager_readiness(bool may_be_confirmed) const {
