@@ -650,3 +650,4 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [TEST2](TEST2.md) | `status` was healthy before the first manager knew of the added ones |
 | [TEST3](TEST3.md) | five tests failed when a process or a sync was delayed |
 | [SEED1](SEED1.md) | tests of `replica_test` failed with other seeds |
+| [SWEEP1](SWEEP1.md) | a test of the sweeper raced with the sweeper |

@@ -64,10 +64,15 @@ TEST_F(SweeperTest, FinishesTheRemovalsOfDeadClientsWithinOneTimeout) {
     process.client.on_execute = [&](const auto&, const auto&) {
       if (read_generation() != file.generation) process.kill();
     };
-    (void)process->wait(process->unlink(root_, "large"));
-    cluster_.run_until_idle();
-    process.client.on_execute = nullptr;
-    ASSERT_NE(read_generation() & kUnlinkedFlag, 0);
+    {
+      // A scan during run_until_idle() would finish the removal before the assertion.
+      const auto resume_sweeper = fs_->get_volume().state.pause_sweeper();
+      cluster_.run_until_idle();
+      (void)process->wait(process->unlink(root_, "large"));
+      cluster_.run_until_idle();
+      process.client.on_execute = nullptr;
+      ASSERT_NE(read_generation() & kUnlinkedFlag, 0);
+    }
     cluster_.run_for(kClientTimeout);
     EXPECT_EQ(read_generation(), 0) << "node_id=" << node_id;
   }
