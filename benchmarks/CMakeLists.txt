@@ -23,10 +23,12 @@ target_link_libraries(request_cost PRIVATE minitx_coordinator minitx_node minitx
 
 set(test_directory ${PROJECT_SOURCE_DIR}/tests)
 foreach(name simulated_commit_cost simulated_contention simulated_rollback)
-  minitx_add_benchmark(${name} ${name}.cc ${test_directory}/unit/replica/test_cluster.cc)
+  minitx_add_benchmark(${name} ${name}.cc ${test_directory}/unit/replica/test_cluster.cc
+    ${test_directory}/unit/replica/test_proxy.cc)
   target_include_directories(${name} PRIVATE ${test_directory})
   target_link_libraries(${name} PRIVATE
-    minitx_bench minitx_manager minitx_replica minitx_simulated_env GTest::gtest)
+    minitx_bench minitx_host_journal minitx_links minitx_manager minitx_replica
+    minitx_simulated_env GTest::gtest)
 endforeach()
 target_sources(simulated_contention PRIVATE ${test_directory}/unit/replica/contention_load.cc)
 

@@ -9,7 +9,7 @@ endforeach()
 
 add_library(fuzz_support STATIC
   check_trap.cc edit_script.cc fuzzed_cluster.cc message_editor.cc
-  ../unit/node/scripted_cluster.cc ../unit/replica/test_cluster.cc)
+  ../unit/node/scripted_cluster.cc ../unit/replica/test_cluster.cc ../unit/replica/test_proxy.cc)
 target_include_directories(fuzz_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_support PUBLIC
   minitx_backup minitx_coordinator minitx_host_journal minitx_links minitx_manager minitx_replica

@@ -78,6 +78,7 @@ TEST_P(SlowDiskBurstTest, EveryEarlyResultIsDurableWithinTheBound) {
   start_cluster(replica_count, node_count);
   for (TestMachine& machine : machines_) {
     machine.disk.get_options().write_latency_per_kibibyte = kibibyte_time_us * 1us;
+    machine.journal_disk.get_options() = machine.disk.get_options();
   }
   Minitransaction small_update;
   for (int node_id = 0; node_id < node_count; ++node_id) small_update.add(node_id, 0, 1);

@@ -4,40 +4,14 @@
 #include <map>
 
 #include "config/address.h"
-#include "host_journal/journal_set.h"
-#include "links/relay.h"
-#include "links/routed_network.h"
 #include "storage/directory_inspection.h"
 #include "storage/journal_link.h"
 #include "unit/replica/salvage_helper.h"
+#include "unit/replica/test_proxy.h"
 #include "unit/safety_rules.h"
 
 namespace minitx {
 namespace {
-
-struct TestProxy {
-  TestProxy(SimulatedWorld& world, SimulatedDisk& disk, const std::string& host,
-            ClusterId cluster_id, Duration process_timeout)
-      : process(world, host + "-proxy"),
-        journals(process, host, disk.create_shared_file_factory(process),
-                 {.ring_bytes = 64 * kDiskBlockBytes, .max_hold_time = 1h}),
-        relay(process, process, [](ByteView) { return Credential::kCluster; },
-              {.cluster_id = cluster_id,
-               .port = 100,
-               .process_timeout = process_timeout,
-               .delegates = &journals}),
-        listener(*process.listen(host + ":0", [this](std::unique_ptr<Connection> connection) {
-          relay.add_process(std::move(connection), TrafficClass::kServer);
-        })) {}
-  ~TestProxy() {
-    if (process.is_alive()) process.kill();
-  }
-
-  SimulatedProcess process;
-  JournalSet journals;
-  Relay relay;
-  std::unique_ptr<Listener> listener;
-};
 
 class JournalClusterTest : public TestCluster {
  protected:
@@ -46,18 +20,11 @@ class JournalClusterTest : public TestCluster {
     if (&process == &client_process_) return nullptr;
     const std::string host = get_address_host(process.get_host_name());
     SimulatedDisk& disk = proxy_disks_.try_emplace(host, world_, "/data").first->second;
-    proxies_.try_emplace(host, world_, disk, host, config_.cluster_id,
-                         replica_options_.primary_timeout);
-    return std::make_unique<RoutedNetwork>(
-        process, std::shared_ptr<Network>(&process, [](Network*) {}),
-        [&process, host] {
-          std::vector<std::unique_ptr<Connection>> connections;
-          connections.push_back(process.connect(host + ":0", get_idle_handler()));
-          return connections;
-        },
-        RoutingOptions{.cluster_id = config_.cluster_id,
-                       .credential = Credential::kCluster,
-                       .traffic_class = TrafficClass::kServer});
+    const auto entry = proxies_.try_emplace(
+        host, world_, disk, host, host + "-proxy", config_.cluster_id,
+        replica_options_.primary_timeout,
+        JournalOptions{.ring_bytes = 64 * kDiskBlockBytes, .max_hold_time = 1h});
+    return entry.first->second.create_network(process);
   }
 
   TestMachine& get_primary() { return get_replica(0); }

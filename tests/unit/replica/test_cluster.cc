@@ -6,10 +6,22 @@
 #include <stdexcept>
 
 #include "base/errors.h"
+#include "config/address.h"
 #include "manager/file_state_store.h"
 #include "storage/image.h"
+#include "storage/journal_link.h"
+#include "unit/replica/test_proxy.h"
 
 namespace minitx {
+
+TestMachine::TestMachine(SimulatedWorld& world, const std::string& address,
+                         std::optional<NodeId> node_id)
+    : address(address),
+      node_id(node_id),
+      disk(world, "/data/" + address),
+      journal_disk(world, "/data") {}
+
+TestMachine::~TestMachine() = default;
 
 void TestMachine::kill() {
   if (process && process->is_alive()) process->kill();
@@ -22,8 +34,11 @@ void TestMachine::kill() {
 }
 
 void TestMachine::lose_power() {
+  if (proxy) proxy->process.lose_power();
   process->lose_power();
   kill();
+  proxy.reset();
+  journal_disk.lose_power(0);
   disk.lose_power(0);
 }
 
@@ -68,6 +83,43 @@ void TestCluster::start_cluster(size_t replica_count, size_t node_count, size_t 
   session_id_ = coordinator_->create_session(
       {.on_rollback = [this](const RollbackNotice&) { ++rollback_count_; }});
   wait_until_healthy();
+  if (replica_count > 1 && get_replica(1).proxy) wait_for_journals();
+}
+
+void TestCluster::start_cluster(ManagerProof proof) {
+  if (proof == ManagerProof::kEtcd) config_.etcd_endpoints = {"http://etcd:2379"};
+  start_cluster(3, proof == ManagerProof::kEtcd ? 1 : 2);
+}
+
+std::unique_ptr<Network> TestCluster::connect_to_proxy(TestMachine& machine) {
+  const std::string host = get_address_host(machine.address);
+  for (const TestMachine& owner : machines_) {
+    if (owner.proxy && get_address_host(owner.address) == host) {
+      return owner.proxy->create_network(*machine.process);
+    }
+  }
+  machine.proxy = std::make_unique<TestProxy>(world_, machine.journal_disk, host, machine.address,
+                                              config_.cluster_id, replica_options_.primary_timeout,
+                                              JournalOptions{.ring_bytes = 256 * kDiskBlockBytes});
+  return machine.proxy->create_network(*machine.process);
+}
+
+void TestCluster::wait_for_journals() {
+  const auto lacks_journal = [](const TestMachine& machine) {
+    return machine.get_status().role == ReplicaRole::kFollower &&
+           std::ranges::none_of(machine.disk.list_files(), [](const std::string& name) {
+             return name.starts_with(kJournalLinkName);
+           });
+  };
+  wait_until([&] { return std::ranges::none_of(machines_, lacks_journal); });
+  // The receipts start once a follower has synced a journaled batch itself.
+  for (int round = 0; round < 2; ++round) {
+    world_.run_for(200ms);
+    for (NodeId node_id = 0; node_id < config_.nodes.size(); ++node_id) {
+      ASSERT_TRUE(execute(Minitransaction().add(node_id, 0, 0)).committed);
+    }
+  }
+  world_.run_for(200ms);
 }
 
 TestMachine& TestCluster::add_machine(const std::string& address, std::optional<NodeId> node_id) {
@@ -92,15 +144,16 @@ void TestCluster::start_machine(TestMachine& machine) {
   machine.mount = machine.disk.mount(process);
   const auto on_fatal_error = [&machine](const Status& error) { machine.fatal_error = error; };
   Status status;
+  if (machine.node_id) machine.network = create_network(process);
+  if (uses_proxies_ && !machine.network) machine.network = connect_to_proxy(machine);
+  Network& network = machine.network ? *machine.network : process;
   if (machine.node_id) {
-    machine.network = create_network(process);
-    Network& network = machine.network ? *machine.network : process;
     machine.replica = std::make_unique<Replica>(config_, *machine.node_id, machine.address, 1,
                                                 process, network, *machine.mount, replica_options_);
     status = machine.replica->start(on_fatal_error);
   } else {
     machine.store = create_file_state_store(process, *machine.mount);
-    machine.manager = std::make_unique<Manager>(config_, machine.address, 1, process, process,
+    machine.manager = std::make_unique<Manager>(config_, machine.address, 1, process, network,
                                                 *machine.store, manager_options_);
     status = machine.manager->start(on_fatal_error);
   }

@@ -18,12 +18,15 @@ namespace minitx {
 // Returns the environment variable MINITX_TEST_SEED, or 1.
 uint64_t get_test_seed();
 
+struct TestProxy;
+
 // A machine that runs one replica or the manager. Its host name is its address.
 struct TestMachine {
-  TestMachine(SimulatedWorld& world, const std::string& address, std::optional<NodeId> node_id)
-      : address(address), node_id(node_id), disk(world, "/data/" + address) {}
+  TestMachine(SimulatedWorld& world, const std::string& address, std::optional<NodeId> node_id);
+  ~TestMachine();
 
-  // These end the process. Only lose_power drops unsynced writes and leaves the sockets open.
+  // These end the process. Only lose_power drops unsynced writes and leaves the sockets open. It
+  // also ends the proxy.
   void kill();
   void lose_power();
   ReplicaStatus get_status() const { return replica ? replica->get_status() : ReplicaStatus{}; }
@@ -31,6 +34,8 @@ struct TestMachine {
   const std::string address;
   const std::optional<NodeId> node_id;
   SimulatedDisk disk;
+  SimulatedDisk journal_disk;
+  std::unique_ptr<TestProxy> proxy;  // Null unless TestCluster::uses_proxies_.
   Status fatal_error;
   std::unique_ptr<SimulatedProcess> process;
   std::unique_ptr<Network> network;  // Null if the server uses `process`.
@@ -39,6 +44,9 @@ struct TestMachine {
   std::unique_ptr<Manager> manager;
   std::unique_ptr<Replica> replica;
 };
+
+// What shows a leading manager that it has not been replaced, while node 0 has only one voter.
+enum class ManagerProof : uint8_t { kEtcd, kSecondNode };
 
 class TestCluster : public testing::Test {
  protected:
@@ -54,6 +62,8 @@ class TestCluster : public testing::Test {
   // Starts everything and waits until it is healthy. The first manager leads, and the machines of
   // the standbys follow the replicas.
   void start_cluster(size_t replica_count, size_t node_count = 1, size_t manager_count = 1);
+  // Starts nodes of three replicas: one with etcd, or two with built-in managers.
+  void start_cluster(ManagerProof proof);
   TestMachine& add_machine(const std::string& address, std::optional<NodeId> node_id);
   void format_directory(TestMachine& machine, ClusterId cluster_id);
   void start_machine(TestMachine& machine);
@@ -99,6 +109,8 @@ class TestCluster : public testing::Test {
   Status resume_without(const std::vector<const TestMachine*>& machines);
 
   SimulatedWorld world_{get_test_seed()};
+  // Gives each machine a proxy with host journals. The client's connections stay direct.
+  bool uses_proxies_ = std::getenv("MINITX_TEST_PROXIES") != nullptr;
   ClusterConfig config_;
   ReplicaOptions replica_options_;
   ManagerOptions manager_options_;
@@ -110,6 +122,8 @@ class TestCluster : public testing::Test {
   size_t rollback_count_ = 0;
 
  private:
+  std::unique_ptr<Network> connect_to_proxy(TestMachine& machine);
+  void wait_for_journals();
   Status send_administration_request(const TestMachine& server, ByteView request);
 };
 
