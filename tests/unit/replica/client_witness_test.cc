@@ -66,10 +66,8 @@ class ClientWitnessTest : public RecoveryCluster {
     return world_.get_time() - start_time;
   }
 
-  // The time from the registration of a node's last replica until the poll.
-  Duration get_poll_delay() const {
-    return kMaxWitnessAttemptTime + manager_options_.client_reconnect_timeout;
-  }
+  // The time from the registration of a node's last replica until the poll, in docs/recovery.md.
+  static Duration get_poll_delay() { return 2650ms; }
 
   void count_proof_requests() {
     world_.get_network().add_observer([this](const MessageEvent& event) {

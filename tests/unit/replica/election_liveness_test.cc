@@ -163,27 +163,83 @@ TEST_F(ElectionLivenessTest, ManagerWithoutAQuorumStartsNoFailback) {
   EXPECT_TRUE(commits_after_timeout());
 }
 
-TEST_F(ElectionLivenessTest, NewPrimaryThatLosesItsManagerLinkIsReplaced) {
-  // Built-in managers would confirm no ballot beside the absent replica.
-  config_.etcd_endpoints = {"http://etcd:2379"};
+// Without a ManagerProof, the restarted replica gets no ballot beside the absent one.
+TEST_F(ElectionLivenessTest, OnlyNodeWaitsUntilItsNewPrimaryRegainsItsManagerLink) {
   start_cluster(3);
+  increment_counter();
+  get_replica(0).kill();
+  const auto is_primary = [](const TestMachine& machine) {
+    return machine.get_status().role == ReplicaRole::kPrimary;
+  };
+  wait_until([&] { return std::ranges::any_of(machines_, is_primary); });
+  partition_machines(get_manager(), *std::ranges::find_if(machines_, is_primary));
+  start_machine(get_replica(0));
+  world_.run_for(kTimeout);
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kAbsentReplica) << get_node_status().wait_reason;
+  world_.get_network().heal_partitions();
+  increment_counter();
+  EXPECT_EQ(read_counter(), 2);
+}
+
+class NewPrimaryTest : public ElectionLivenessTest,
+                       public testing::WithParamInterface<ManagerProof> {
+ protected:
+  // At most one replica of node 1 then sends a periodic report within election_timeout.
+  void wait_for_reports_of_second_node() {
+    world_.run_for(3s);
+    world_.get_network().add_observer([this](const MessageEvent& event) {
+      if (event.source_host.starts_with("node1-") &&
+          get_message_type(event.data) == Report::kType) {
+        report_times_[event.source_host] = world_.get_time();
+      }
+    });
+    const auto is_recent = [this](const auto& entry) {
+      return world_.get_time() - entry.second < 350ms;
+    };
+    wait_until([&] { return std::ranges::count_if(report_times_, is_recent) >= 2; });
+    world_.run_for(5ms);
+  }
+
+  std::map<std::string, WorldTime> report_times_;  // By address.
+};
+INSTANTIATE_TEST_SUITE_P(, NewPrimaryTest,
+                         testing::Values(ManagerProof::kEtcd, ManagerProof::kSecondNode));
+
+TEST_P(NewPrimaryTest, NewPrimaryThatLosesItsManagerLinkIsReplaced) {
+  start_cluster(GetParam());
+  if (GetParam() == ManagerProof::kSecondNode) wait_for_reports_of_second_node();
   get_replica(0).kill();
   wait_until([&] { return get_replica(1).get_status().role == ReplicaRole::kPrimary; });
   ASSERT_FALSE(get_replica(1).get_status().is_serving);
   partition_machines(get_manager(), get_replica(1));
   start_machine(get_replica(0));
-  wait_until([&] { return is_voter(get_node_status().replicas[0]); });
-  EXPECT_TRUE(commits_after_timeout());
+  const bool has_rejoined =
+      world_.run_until([&] { return is_voter(get_node_status().replicas[0]); }, kTimeout);
+  const bool is_replaced = has_rejoined && commits_after_timeout();
+  if (GetParam() == ManagerProof::kSecondNode) {
+    EXPECT_KNOWN_BUG("RZ1", EXPECT_TRUE(is_replaced));
+  } else {
+    EXPECT_TRUE(is_replaced);
+  }
+  world_.get_network().heal_partitions();
+  increment_counter();
 }
 
-TEST_F(ElectionLivenessTest, NewPrimaryThatMissesItsStoredFailureEntryIsReplaced) {
-  // Built-in managers would confirm no ballot beside the absent replica.
-  config_.etcd_endpoints = {"http://etcd:2379"};
-  start_cluster(3);
+TEST_P(NewPrimaryTest, RestartedFollowerRejoinsBesideASilentOne) {
+  start_cluster(GetParam());
+  increment_counter();
+  get_replica(2).lose_power();
+  get_replica(1).kill();
+  start_machine(get_replica(1));
+  EXPECT_TRUE(commits_after_timeout()) << get_node_status().wait_reason;
+}
+
+TEST_P(NewPrimaryTest, NewPrimaryThatMissesItsStoredFailureEntryIsReplaced) {
+  start_cluster(GetParam());
   get_replica(0).kill();
   wait_until([&] { return get_replica(1).get_status().role == ReplicaRole::kPrimary; });
   world_.get_network().block_link(get_manager().address, get_replica(1).address);
-  wait_until([&] { return get_failure_epoch() == 2; });
+  wait_until([&] { return get_failure_epoch() == config_.nodes.size() + 1; });
   start_machine(get_replica(0));
   EXPECT_TRUE(commits_after_timeout());
 }

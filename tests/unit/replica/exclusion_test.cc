@@ -86,6 +86,20 @@ TEST_F(ExclusionTest, NodeWaitsAfterPowerFailures) {
   EXPECT_FALSE(get_node_status().replicas[2].is_excluded);
 }
 
+TEST_F(ExclusionTest, NodeServesAfterPowerFailuresIfTheManagersHaveOwnDisks) {
+  config_.settings.managers_have_own_disks = true;
+  exclude_last_replica(/*manager_count=*/3);
+  for (const uint64_t expected_counter : {2, 3}) {
+    restart_without_last_replica();
+    EXPECT_EQ(read_counter(), expected_counter);
+    increment_counter();
+  }
+  start_machine(get_replica(2));
+  wait_until_healthy();
+  expect_equal_images();
+  EXPECT_FALSE(get_node_status().replicas[2].is_excluded);
+}
+
 TEST_F(ExclusionTest, ExclusionOutlastsTheLeadingManager) {
   exclude_last_replica(/*manager_count=*/3);
   get_leading_manager().kill();

@@ -55,6 +55,8 @@ TEST_F(ManagerStateTest, DivergedFailureLogsMergeUnderARunningClient) {
 }
 
 TEST_F(ManagerStateTest, ClientKeepsWorkingWithEntriesThatNoServerHas) {
+  // Two default polls of the clients would last until the manager appends the lost marker itself.
+  manager_options_.witness_attempt_timeout = 0s;
   world_.get_network().assign_client_credential(client_process_.get_host_name());
   start_cluster(1);
   increment_counter();
@@ -73,9 +75,7 @@ TEST_F(ManagerStateTest, ClientKeepsWorkingWithEntriesThatNoServerHas) {
   tool.close();
   restart_manager({});
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
-    // Two polls of the clients would last until the manager appends the lost marker itself.
-    if (get_replica(0).process) stop_gracefully(get_replica(0));
-    start_machine(get_replica(0));
+    restart_machine(get_replica(0));
     wait_until_healthy();
     world_.run_for(1s);
   }

@@ -347,6 +347,12 @@ TEST_P(OldDiskTest, ClaimWithoutAValidProofStopsNothing) {
 }
 
 TEST_P(OldDiskTest, FalseClaimDoesNotDelayTheNextElection) {
+  // The default delay of the poll would hide a concurrent wait for the claimed records.
+  manager_options_.witness_attempt_timeout = 0s;
+  manager_options_.client_reconnect_timeout = 0s;
+  get_manager().kill();
+  start_machine(get_manager());
+  wait_until_healthy();
   kill_node(0);
   start_node(0);
   increment_counter();
@@ -367,8 +373,7 @@ TEST_P(OldDiskTest, FalseClaimDoesNotDelayTheNextElection) {
   EXPECT_EQ(get_node_status().claimed_lost_lsn, make_lsn(1, 1 << 20));
   kill_node(0);
   start_node(0);
-  EXPECT_LT(increment_counter(),
-            kMaxWitnessAttemptTime + manager_options_.client_reconnect_timeout + 300ms);
+  EXPECT_LT(increment_counter(), 300ms);
 
   channel.send(DataLossClaim{2, make_lsn(1, 1)});
   wait_until([&] { return !channel.is_open(); });

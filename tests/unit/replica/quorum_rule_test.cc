@@ -68,8 +68,12 @@ TEST_F(QuorumRuleTest, AbsentReplicaOfARestartedNodeIsReplacedOnlyAfterResume) {
   wait_until_healthy();
 }
 
-TEST_F(QuorumRuleTest, SoleSurvivorGetsTwoNewReplicasAfterResume) {
-  start_cluster(3, 2);
+class SoleSurvivorTest : public QuorumRuleTest, public testing::WithParamInterface<ManagerProof> {};
+INSTANTIATE_TEST_SUITE_P(, SoleSurvivorTest,
+                         testing::Values(ManagerProof::kEtcd, ManagerProof::kSecondNode));
+
+TEST_P(SoleSurvivorTest, SoleSurvivorGetsTwoNewReplicasAfterResume) {
+  start_cluster(GetParam());
   write_bulk_data();
   increment_counter();
   for (const size_t index : {1, 2}) get_replica(index).kill();
@@ -88,13 +92,12 @@ TEST_F(QuorumRuleTest, SoleSurvivorGetsTwoNewReplicasAfterResume) {
   expect_equal_images();
 }
 
-// The parameter says whether the replica restarts before the truncation.
-class TruncatingReplicaTest : public QuorumRuleTest, public testing::WithParamInterface<bool> {};
+// With a parameter, the replica restarts before the truncation.
+class TruncatingReplicaTest : public QuorumRuleTest,
+                              public testing::WithParamInterface<std::optional<ManagerProof>> {};
 
 TEST_P(TruncatingReplicaTest, IsNotReplacedWithoutAMajority) {
-  // Built-in managers would confirm no ballot beside the absent replica.
-  if (GetParam()) config_.etcd_endpoints = {"http://etcd:2379"};
-  start_cluster(3);
+  GetParam() ? start_cluster(*GetParam()) : start_cluster(3);
   increment_counter();
   TestMachine& deposed = get_replica(0);
   isolate_machine(deposed);
@@ -118,7 +121,9 @@ TEST_P(TruncatingReplicaTest, IsNotReplacedWithoutAMajority) {
   EXPECT_EQ(execute_request(make_replacement(0)).code(), StatusCode::kFailedPrecondition);
 }
 
-INSTANTIATE_TEST_SUITE_P(, TruncatingReplicaTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(, TruncatingReplicaTest,
+                         testing::Values(std::nullopt, ManagerProof::kEtcd,
+                                         ManagerProof::kSecondNode));
 
 TEST_F(QuorumRuleTest, ReplicaThatAbortsAnImportIsNotReplacedWithoutAMajority) {
   start_cluster(3);

@@ -1,6 +1,6 @@
 // Power failures after which hosts stay absent, or return with empty or reverted disks.
 #include "control/control_messages.h"
-#include "unit/replica/test_cluster.h"
+#include "unit/replica/salvage_helper.h"
 #include "unit/safety_rules.h"
 
 namespace minitx {
@@ -157,6 +157,26 @@ TEST_P(AbsentHostTest, OnlyThreeReplicasWithOneOnThatHostNeedAResume) {
 
 INSTANTIATE_TEST_SUITE_P(, AbsentHostTest, testing::Values(3, 4, 5, 6, 7));
 
+// The followers alone make the update durable. The primary's disk returns without it.
+TEST_F(RestartRuleTest, UpdateThatThePrimaryHasNotSyncedSurvivesAPowerFailure) {
+  start_cluster(3, 2);
+  for (const NodeId node_id : {0, 1}) get_replica(0, node_id).disk.set_stalled(true);
+  const TransactionResult result = execute(Minitransaction().add(0, 0, 1).add(1, 0, 1));
+  ASSERT_TRUE(result.committed && result.durable);
+  for (const NodeId node_id : {0, 1}) {
+    const ReplicaStatus status = get_replica(0, node_id).get_status();
+    ASSERT_TRUE(status.is_serving);
+    ASSERT_LT(status.synced_lsn, status.persisted_lsn);
+  }
+  cut_power();
+  for (const NodeId node_id : {0, 1}) {
+    get_replica(0, node_id).disk.set_stalled(false);
+    destroy_disk(get_replica(1 + node_id, node_id));
+  }
+  start_machines_except({});
+  for (const NodeId node_id : {0, 1}) EXPECT_EQ(read_counter(node_id), 1);
+}
+
 using ResumeTest = RestartRuleTest;
 
 TEST_F(ResumeTest, WaiverEndsWithTheFailureEntry) {
@@ -209,11 +229,18 @@ TEST_F(ResumeTest, NoSurvivorIsCompleteIfTheManagerMayHaveBeenReplaced) {
   for (const size_t index : {1, 2}) destroy_disk(get_replica(index));
   start_machines_except({});
   expect_refused_resume({&get_replica(1), &get_replica(2)}, WaitKind::kLostCopies);
+  const StatusOr<SalvageResult> result = salvage_machines(world_, config_, machines_);
+  ASSERT_EQ(result.status().message(), "");
+  EXPECT_FALSE(result->plan.is_lossless());
+  EXPECT_EQ(result->read_counter(), 1);
 }
 
-// In the tests of a survivor, node 1 shows that the manager has not been replaced.
-TEST_F(ResumeTest, RunningPrimaryIsACompleteSurvivor) {
-  start_cluster(3, 2);
+class SurvivorTest : public RestartRuleTest, public testing::WithParamInterface<ManagerProof> {};
+INSTANTIATE_TEST_SUITE_P(, SurvivorTest,
+                         testing::Values(ManagerProof::kEtcd, ManagerProof::kSecondNode));
+
+TEST_P(SurvivorTest, RunningPrimaryIsACompleteSurvivor) {
+  start_cluster(GetParam());
   increment_counter();
   get_manager().kill();
   increment_counter();
@@ -226,8 +253,8 @@ TEST_F(ResumeTest, RunningPrimaryIsACompleteSurvivor) {
   expect_equal_images();
 }
 
-TEST_F(ResumeTest, CopyIsACompleteSurvivorAfterAGracefulStop) {
-  start_cluster(3, 2);
+TEST_P(SurvivorTest, CopyIsACompleteSurvivorAfterAGracefulStop) {
+  start_cluster(GetParam());
   increment_counter();
   stop_gracefully({&get_replica(0), &get_replica(1), &get_replica(2), &get_manager()});
   for (const size_t index : {1, 2}) destroy_disk(get_replica(index));
@@ -238,8 +265,8 @@ TEST_F(ResumeTest, CopyIsACompleteSurvivorAfterAGracefulStop) {
 
 // The reports are edited to those of replicas that commit the second update between two reports,
 // and whose memory is then reverted to before the first.
-TEST_F(ResumeTest, FinalLsnOfARevertedPrimaryProvesNoCopyComplete) {
-  start_cluster(3, 2);
+TEST_P(SurvivorTest, FinalLsnOfARevertedPrimaryProvesNoCopyComplete) {
+  start_cluster(GetParam());
   const Lsn reverted_lsn = get_replica(0).get_status().persisted_lsn;
   increment_counter();
   world_.run_for(60s);
@@ -266,7 +293,7 @@ TEST_F(ResumeTest, FinalLsnOfARevertedPrimaryProvesNoCopyComplete) {
 }
 
 SAFETY_RULE_TEST_F(ResumeTest, RunningFollowerIsNoCompleteSurvivor, SafetyRule::kCompleteSurvivor) {
-  start_cluster(3, 2);
+  start_cluster(ManagerProof::kSecondNode);
   increment_counter();
   world_.run_for(60s);
   get_manager().kill();
@@ -276,6 +303,29 @@ SAFETY_RULE_TEST_F(ResumeTest, RunningFollowerIsNoCompleteSurvivor, SafetyRule::
   for (const size_t index : {0, 1}) destroy_disk(get_replica(index));
   start_machines_except({});
   expect_refused_resume({&get_replica(0), &get_replica(1)}, WaitKind::kLostCopies);
+}
+
+// Node 1 has not witnessed the failover. Its copies rule out a move of the managers, so only the
+// loss of their state can refuse the survivor.
+TEST_F(ResumeTest, SecondNodeMakesNoDeposedPrimaryASurvivorAfterALossOfManagerState) {
+  start_cluster(3, 2, /*manager_count=*/3);
+  increment_counter();
+  for (const size_t index : {0, 1, 2}) get_replica(index, 1).kill();
+  for (TestMachine* machine : {&get_manager(), &get_replica(0)}) isolate_machine(*machine);
+  increment_counter();
+  replace_client();
+  for (const size_t index : {2, 3, 7, 8}) destroy_disk(machines_[index]);
+  for (const TestMachine* machine : {&get_manager(), &get_replica(0)}) {
+    world_.get_network().reset_connections(machine->address);
+  }
+  world_.get_network().heal_partitions();
+  // In the second round, every manager has a copy of the remaining state.
+  for (int round = 0; round < 2; ++round) {
+    start_machines_except({});
+    ASSERT_TRUE(get_replica(0).get_status().is_serving);
+    expect_refused_resume({&get_replica(1), &get_replica(2)}, WaitKind::kLostCopies);
+    for (const size_t index : {0, 7, 8}) machines_[index].kill();
+  }
 }
 
 TEST_F(ResumeTest, DeposedPrimaryIsNoSurvivorBesideTheOnlyRemainingManagerState) {
