@@ -38,5 +38,7 @@ def test_promises_hold_with_shared_host_journals(tmp_path):
     assert not report.violations, "\n".join(map(str, report.violations))
     if set(names) & set(report.skipped_faults):
         pytest.skip(f"no privileges for {report.skipped_faults}")
-    for name in ("shared_journal_episodes", "faults_with_journals", "proxy_confirmed_reads"):
+    for name in ("shared_journal_episodes", "proxy_confirmed_reads"):
         assert report.totals[name] > 0, f"name={name} totals={report.totals}"
+    # Both faults of the journals have found them.
+    assert report.totals["faults_with_journals"] == 2

@@ -37,3 +37,19 @@ def test_report_must_explain_the_state(
     report = {"nodes": NODES, "attempts": attempts}
     violations = check_lossy_salvage(model.get_history(), report, copy_time)
     assert [violation.check for violation in violations] == expected_checks
+
+
+@pytest.mark.parametrize("status, applied_nodes, expected_check", [
+    ("committed", [0], "salvage_durable"), ("aborted", [0, 1], "salvage_unlisted"),
+])
+@pytest.mark.parametrize("attempt_count", [1, 2, 3])
+def test_attempt_explains_one_operation_of_a_marker_byte(
+    status, applied_nodes, expected_check, attempt_count
+):
+    model = Model()
+    items = [Item("write", node_id, 1) for node_id in range(2)]
+    for _ in range(3):
+        model.execute_items(0, *items, applied_nodes=applied_nodes, status=status)
+    report = {"nodes": NODES, "attempts": [ATTEMPT | {"missing_node_ids": [0]}] * attempt_count}
+    violations = check_lossy_salvage(model.get_history(), report, model.time + 1)
+    assert [violation.check for violation in violations] == [expected_check] * (3 - attempt_count)

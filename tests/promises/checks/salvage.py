@@ -38,21 +38,52 @@ def is_undecidable(operation: Operation, attempt: Any, missing_ids: set[int]) ->
     )
 
 
+def assign_attempt(
+    indexes: list[int], alternatives: dict[int, list[int]], visited_indexes: set[int]
+) -> bool:
+    """Assigns one of the attempts at `indexes` to an operation, by bipartite matching.
+
+    `alternatives` maps each assigned attempt to the `indexes` of its operation.
+    """
+    for index in indexes:
+        if index in visited_indexes:
+            continue
+        visited_indexes.add(index)
+        if index not in alternatives or assign_attempt(
+            alternatives[index], alternatives, visited_indexes
+        ):
+            alternatives[index] = indexes
+            return True
+    return False
+
+
 def check_lossy_salvage(history: History, report: Any, copy_time: float) -> Iterator[Violation]:
-    """`history` ends in the salvaged state. No source disk is older than `copy_time`."""
+    """`history` ends in the salvaged state. No source disk is older than `copy_time`.
+
+    Each attempt of `report` explains at most one operation.
+    """
     complete_ids = {node["node_id"] for node in report["nodes"] if node["is_complete"]}
+    attempts = report["attempts"]
+    alternatives: dict[int, list[int]] = {}
     for operation in history.iterate_operations():
         marked_ids = set(operation.marked_nodes)
         missing_ids = set(get_modified_nodes(operation.items)) - marked_ids
         is_durable = operation.status == "committed" and operation.is_durable
         is_stored = is_durable and operation.durable_time < copy_time
-        attempts = [each for each in report["attempts"] if matches_operation(operation, each)]
-        is_exempt = any(is_undecidable(operation, each, missing_ids) for each in attempts)
-        if is_stored and missing_ids and not is_exempt:
-            yield Violation("salvage_durable", "the disks hold this update in full", [operation])
-        if attempts:
-            continue
-        if missing_ids & complete_ids and (is_durable or marked_ids):
-            yield Violation("salvage_unlisted", "a complete node lacks this update", [operation])
+        indexes = [
+            index for index, each in enumerate(attempts) if matches_operation(operation, each)
+        ]
+        if is_stored and missing_ids:
+            indexes = [
+                index for index in indexes
+                if is_undecidable(operation, attempts[index], missing_ids)
+            ]
+            check, message = "salvage_durable", "the disks hold this update in full"
+        elif missing_ids & complete_ids and (is_durable or marked_ids):
+            check, message = "salvage_unlisted", "a complete node lacks this update"
         elif marked_ids and (operation.notice or operation.status not in ("committed", "unknown")):
-            yield Violation("salvage_unlisted", "a rejected operation took effect", [operation])
+            check, message = "salvage_unlisted", "a rejected operation took effect"
+        else:
+            continue
+        if not assign_attempt(indexes, alternatives, set()):
+            yield Violation(check, message, [operation])
