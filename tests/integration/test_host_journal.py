@@ -225,7 +225,9 @@ def test_damaged_journal_is_reported_and_loses_nothing(cluster, damage):
     cluster.wait_until_healthy()
     assert read_counter(cluster) == expected_counter
     log = (cluster.directory / f"{path.parent.name}.log").read_text()
-    assert str(path).rpartition("-")[0] in log
+    # The metadata has the grant of a missing link, but not its serial.
+    expected_path = str(path).rpartition("-")[0] + "-*" if damage == "missing" else str(path)
+    assert expected_path in log
 
 
 @pytest.mark.parametrize("target", ["primary", "follower", "proxy"])

@@ -77,7 +77,7 @@ def test_a_read_that_races_an_append_returns_no_zeros(file_paths, read, mode):
 
     def read_tails(_):
         with open_descriptor(left) as reader:
-            for _ in range(200):
+            for _ in range(500):
                 offset = os.fstat(reader).st_size - 1
                 assert set(read(reader, 8192, offset)) == {ord("x")}
 

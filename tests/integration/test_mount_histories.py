@@ -26,7 +26,8 @@ from mounts import (
 from system_calls import check_result, get_error_number, read_with_sendfile
 
 pytestmark = requires_fuse
-TOLERATED_ERRORS = {errno.EIO, errno.ENOTCONN, errno.ECONNABORTED}
+# A timeout gives EIO. Only a mount that has been killed may give the other two.
+KILLED_MOUNT_ERRORS = {errno.EIO, errno.ENOTCONN, errno.ECONNABORTED}
 ROUND_COUNT = int(os.environ.get("MINITX_MOUNT_FAULT_ROUNDS", 1))
 RECORD_BYTES = 16
 
@@ -69,7 +70,7 @@ class Log:
         records = (root / "log").read_bytes().splitlines(keepends=True)
         assert len(set(records)) == len(records)
         assert set(self.acknowledged_records) - set(records) == set()
-        assert {self.outcomes[record] for record in records} <= {0, *TOLERATED_ERRORS}
+        assert {self.outcomes[record] for record in records} <= {0, *KILLED_MOUNT_ERRORS}
 
 
 class Register:
@@ -137,6 +138,7 @@ class Load:
     def __init__(self):
         self.success_counts, self.error_counts = {}, collections.Counter()
         self.has_failed = False
+        self.killed_steps = []
 
     @contextlib.contextmanager
     def run_steps(self, steps):
@@ -152,7 +154,8 @@ class Load:
             step()
             self.success_counts[step] += 1
         except Exception as error:
-            if getattr(error, "errno", None) not in TOLERATED_ERRORS:
+            tolerated_errors = KILLED_MOUNT_ERRORS if step in self.killed_steps else {errno.EIO}
+            if getattr(error, "errno", None) not in tolerated_errors:
                 self.has_failed = True
                 raise
             self.error_counts[errno.errorcode[error.errno]] += 1
@@ -216,6 +219,7 @@ def test_every_result_is_right_during_faults(start_cluster, tmp_path, inject_fau
                 for _ in range(ROUND_COUNT):
                     inject_fault(cluster, load, mounts[0])
                     load.wait_for_progress()
+                load.killed_steps = steps[2]
                 mounts[2].kill()
                 mounts[2].wait()
             load.wait_for_progress()

@@ -238,6 +238,12 @@ def test_each_chmod_of_a_file_is_enforced_beside_its_other_users(
             assert run_as_user("open('file').close()") == expected
 
 
+def get_stored_attributes(status):
+    """Omits st_dev, which differs between mounts."""
+    names = [name for name in dir(status) if name.startswith("st_") and name != "st_dev"]
+    return {name: getattr(status, name) for name in names}
+
+
 def test_a_reader_that_sees_a_truncation_changes_no_attribute(mount_points):
     left, right = (root / "file" for root in mount_points)
     right.write_bytes(b"data")
@@ -247,7 +253,7 @@ def test_a_reader_that_sees_a_truncation_changes_no_attribute(mount_points):
         expected = right.stat()
         assert os.pread(descriptor, 4, 0) == b"d" and os.lseek(descriptor, 0, os.SEEK_END) == 1
         for status in [os.fstat(descriptor), right.stat()]:
-            assert (status.st_mode, status.st_ctime_ns) == (expected.st_mode, expected.st_ctime_ns)
+            assert get_stored_attributes(status) == get_stored_attributes(expected)
 
 
 def test_a_write_by_another_user_clears_the_set_id_bits(mount_points):
