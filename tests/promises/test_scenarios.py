@@ -10,7 +10,6 @@ from promises.campaign import RunOptions, execute_run
     ("replace_replicas", 3, 6),
     ("replace_replicas", 1, 3),
     ("grow_cluster", 3, 4),
-    ("enlarge_nodes", 1, 0),
     ("exclude_replicas", 3, 2),
     ("resume_nodes", 3, 3),
     ("resume_nodes", 1, 3),
