@@ -14,6 +14,7 @@
 #include "base/errors.h"
 #include "config/files.h"
 #include "runtime/descriptor_reserve.h"
+#include "runtime/sync_submitter.h"
 #include "runtime/worker_pool.h"
 #include "runtime/write_ring.h"
 
@@ -68,10 +69,11 @@ StatusOr<FileDescriptor> open_own_file(int directory, const std::string& path, i
 class LinuxFile : public File {
  public:
   LinuxFile(EventLoop& loop, WorkerPool& pool, DescriptorReserve& reserve, WriteRing* ring,
-            std::string path, FileDescriptor descriptor, uint64_t size)
+            SyncSubmitter* submitter, std::string path, FileDescriptor descriptor, uint64_t size)
       : pool_(pool),
         reserve_(reserve),
         ring_(ring),
+        submitter_(submitter),
         path_(std::move(path)),
         descriptor_(std::move(descriptor)),
         size_(size),
@@ -132,6 +134,18 @@ class LinuxFile : public File {
                           [=, this, callback = std::move(callback)](int result) mutable {
                             finish_ring_write(offset, data, result, std::move(callback));
                           });
+  }
+
+  void write_and_submit_sync(uint64_t offset, ByteView data, DiskCallback callback) override {
+    MINITX_CHECK(submitter_ != nullptr, "the file is not buffered: path={}", path_);
+    size_ = std::max(size_, offset + data.size());
+    // Even a write to the page cache can wait for the file system's journal.
+    operations_->start_operation(
+        [=, this]() -> Status {
+          MINITX_RETURN_IF_ERROR(write_blocking(offset, data, 0));
+          return submitter_->submit_sync(descriptor_.get(), path_);
+        },
+        std::move(callback), TaskPriority::kHigh);
   }
 
   void sync(DiskCallback callback) override {
@@ -205,6 +219,7 @@ class LinuxFile : public File {
   WorkerPool& pool_;
   DescriptorReserve& reserve_;
   WriteRing* ring_;  // May be null.
+  SyncSubmitter* submitter_;  // Null unless the file is buffered.
   const std::string path_;
   FileDescriptor descriptor_;
   uint64_t size_;
@@ -245,14 +260,15 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
   StatusOr<std::unique_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
     std::string path = get_path(name);
     const int create_flag = mode == OpenMode::kCreateIfMissing ? O_CREAT : 0;
-    FileDescriptor descriptor =
-        reserve_.open_at(descriptor_, name.c_str(), access_flag_ | O_DIRECT | create_flag, owner_);
+    const bool is_buffered = mode == OpenMode::kExistingBuffered;
+    FileDescriptor descriptor = reserve_.open_at(
+        descriptor_, name.c_str(), access_flag_ | (is_buffered ? 0 : O_DIRECT) | create_flag, owner_);
     struct stat attributes {};
     if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0) {
       const int error = errno;
       return classify_read_error(error, make_open_error("open for direct I/O", path));
     }
-    return std::unique_ptr<File>(std::make_unique<LinuxFile>(loop_, pool_, reserve_, ring_.get(),
+    return std::unique_ptr<File>(std::make_unique<LinuxFile>(loop_, pool_, reserve_, ring_.get(), is_buffered ? &submitter_ : nullptr,
                                                              std::move(path), std::move(descriptor),
                                                              attributes.st_size));
   }
@@ -392,6 +408,7 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
   std::chrono::steady_clock::time_point ambiguity_end_time_;
   std::chrono::steady_clock::time_point poll_time_;
   std::unique_ptr<WriteRing> ring_;
+  SyncSubmitter submitter_;
   DescriptorReserve reserve_{kReservedDescriptorCount};
   WorkerPool pool_{kMaxDiskThreadCount};
   OperationGroup operations_{loop_, pool_};
@@ -421,7 +438,7 @@ class SharedFile final : private SharedFileResources, public LinuxFile {
   SharedFile(EventLoop& loop, WorkerPool& pool, DescriptorReserve& reserve, const std::string& path,
              FileDescriptor descriptor)
       : SharedFileResources(loop, descriptor.get()),
-        LinuxFile(loop, pool, reserve, own_ring_.get(), path, std::move(descriptor), 0),
+        LinuxFile(loop, pool, reserve, own_ring_.get(), nullptr, path, std::move(descriptor), 0),
         remove_name_([&pool, path] { pool.submit_task([path] { unlink(path.c_str()); }); }) {}
   ~SharedFile() override { remove_name_(); }
 

@@ -44,6 +44,15 @@ class SimulatedDisk::CompletionPoster {
     });
   }
 
+  // Like post_completion, for an operation that does not wait for the disk.
+  void post_submission(DiskCallback callback, absl::AnyInvocable<Status()> operation) {
+    process_.post_event(disk_.world_.get_time() + disk_.options_.submission_latency,
+                        [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback),
+                         operation = std::move(operation)]() mutable {
+                          if (!lifetime.expired()) callback(operation());
+                        });
+  }
+
  private:
   SimulatedDisk& disk_;
   SimulatedProcess& process_;
@@ -97,6 +106,10 @@ class SimulatedDisk::OpenFile final : public File {
 
   void write_and_sync(uint64_t offset, ByteView data, DiskCallback callback) override {
     start_write({offset, data, true}, disk_.options_.sync_latency, std::move(callback));
+  }
+
+  void write_and_submit_sync(uint64_t offset, ByteView data, DiskCallback callback) override {
+    poster_.post_submission(std::move(callback), [=, this] { return submit_write(offset, data); });
   }
 
   void sync(DiskCallback callback) override {
@@ -158,6 +171,26 @@ class SimulatedDisk::OpenFile final : public File {
                             [this, id = write_count_] { return finish_write(id); });
   }
 
+  Status submit_write(uint64_t offset, ByteView data) {
+    const uint64_t start_offset = offset - offset % kDiskBlockBytes;
+    const uint64_t block_count = (offset + data.size() - start_offset - 1) / kDiskBlockBytes + 1;
+    Bytes blocks(block_count * kDiskBlockBytes, '\0');
+    if (!has_space({start_offset, blocks, false})) return disk_.make_full_error();
+    content_->read(start_offset, blocks);
+    blocks.replace(offset - start_offset, data.size(), data);
+    content_->write(start_offset, blocks);
+    if (disk_.is_sync_failing_) return disk_.get_sync_status();
+    const DurationRange latency =
+        add_latency(disk_.options_.sync_latency,
+                    disk_.options_.write_latency_per_kibibyte * (data.size() >> 10) +
+                        add_cached_bytes(data.size()));
+    disk_.complete_submitted_syncs();
+    disk_.submitted_syncs_.push_back(
+        {disk_.is_stalled_ ? kEndOfTime : disk_.draw_completion_time(latency), content_,
+         content_->get_sync_point()});
+    return {};
+  }
+
   Status finish_write(uint64_t id) {
     const Write write = writes_in_flight_.extract(id).mapped();
     if (!has_space(write)) return disk_.make_full_error();
@@ -193,7 +226,9 @@ class SimulatedDisk::MountedDisk final : public Disk {
                         disk_.directory_, name);
     }
     if (!disk_.files_.contains(name)) {
-      if (mode == OpenMode::kExisting) return make_missing_error(name);
+      if (mode == OpenMode::kExisting || mode == OpenMode::kExistingBuffered) {
+        return make_missing_error(name);
+      }
       if (disk_.is_full_) return disk_.make_full_error();
       disk_.change_directory(std::make_shared<FileContent>(), name);
     }
@@ -301,6 +336,18 @@ void SimulatedDisk::set_stalled(bool is_stalled) {
   is_stalled_ = is_stalled;
   if (is_stalled) return;
   for (Task& operation : std::exchange(stalled_operations_, {})) operation();
+  for (SubmittedSync& sync : submitted_syncs_) {
+    if (sync.completion_time != kEndOfTime) continue;
+    sync.completion_time = draw_completion_time(options_.sync_latency);
+  }
+}
+
+void SimulatedDisk::complete_submitted_syncs() {
+  std::erase_if(submitted_syncs_, [this](const SubmittedSync& sync) {
+    if (sync.completion_time > world_.get_time()) return false;
+    sync.file->sync(sync.point);
+    return true;
+  });
 }
 
 bool SimulatedDisk::flip_random_bit() {
@@ -329,6 +376,8 @@ SimulatedDisk::Snapshot SimulatedDisk::take_snapshot() const {
 }
 
 void SimulatedDisk::lose_power(double keep_probability) {
+  complete_submitted_syncs();
+  submitted_syncs_.clear();
   Random& random = world_.get_random();
   for (const DirectoryChange& change : std::exchange(unsynced_changes_, {})) {
     if (random.draw_chance(keep_probability)) change.apply(durable_files_);

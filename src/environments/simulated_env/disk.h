@@ -17,6 +17,8 @@ namespace minitx {
 struct DiskOptions {
   // The latency of a read, or of a write without a sync.
   DurationRange transfer_latency{20us, 100us};
+  // Of File::write_and_submit_sync, which ends in the page cache. No stall delays it.
+  Duration submission_latency = 10us;
   // Multiplies the latency of reads.
   int read_slowdown = 1;
   DurationRange sync_latency{100us, 400us};
@@ -98,6 +100,14 @@ class SimulatedDisk {
     void apply(Directory& directory) const;
   };
 
+  // A sync that completes whatever becomes of its process.
+  struct SubmittedSync {
+    WorldTime completion_time;  // kEndOfTime while the disk is stalled.
+    FilePointer file;
+    FileContent::SyncPoint point;
+  };
+
+  void complete_submitted_syncs();
   void change_directory(FilePointer file, std::string new_name);
   WorldTime draw_completion_time(DurationRange latency);
   Status get_sync_status() const;
@@ -111,6 +121,7 @@ class SimulatedDisk {
   WorldTime cache_empty_time_{0};
   bool is_stalled_ = false;
   std::vector<Task> stalled_operations_;
+  std::vector<SubmittedSync> submitted_syncs_;
   bool is_sync_failing_ = false;
   bool is_full_ = false;
   bool lacks_descriptors_ = false;

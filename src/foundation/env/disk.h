@@ -40,6 +40,9 @@ class File {
   virtual void write(uint64_t offset, ByteView data, DiskCallback callback) = 0;
   // Like write, but `data`, and nothing else, is durable when the callback runs.
   virtual void write_and_sync(uint64_t offset, ByteView data, DiskCallback callback) = 0;
+  // When the callback runs, `data` outlasts the process, and its sync has been started in a way
+  // that needs no further step of the process. Only for OpenMode::kExistingBuffered.
+  virtual void write_and_submit_sync(uint64_t offset, ByteView data, DiskCallback callback) = 0;
   // Makes every completed write durable.
   virtual void sync(DiskCallback callback) = 0;
   // Frees the blocks after the first `size` bytes. A power loss may undo that. Precondition:
@@ -51,7 +54,8 @@ class File {
 };
 
 // kReadOnly applies to a whole directory, whose files then cannot be written.
-enum class OpenMode : uint8_t { kExisting, kCreateIfMissing, kReadOnly };
+// kExistingBuffered is kExisting through the page cache, without the rule of kDiskBlockBytes.
+enum class OpenMode : uint8_t { kExisting, kCreateIfMissing, kReadOnly, kExistingBuffered };
 
 class Disk {
  public:

@@ -49,7 +49,7 @@ StatusOr<StoredCopy> StoredCopy::open(Disk& disk, ClusterId cluster_id, NodeId n
 }
 
 Status StoredCopy::read_journal() {
-  StatusOr<Bytes> tail = read_journaled_tail(*disk_, manifest_.anchor.log_id, get_last_lsn());
+  StatusOr<Bytes> tail = read_journaled_tail(*disk_, manifest_.anchor.log_id, scan_.index);
   if (tail.status().code() == StatusCode::kCorruption) {
     if (log_damage_.ok()) log_damage_ = tail.status();
     return {};

@@ -60,6 +60,7 @@ void Follower::disconnect() {
   journal_.end_session();
   primary_detector_.stop_monitoring();
   acknowledgment_timer_.cancel();
+  submission_timer_.cancel();
   ++session_id_;
   session_ = {};
   incarnation_ = scheduler_.generate_random();
@@ -228,6 +229,7 @@ bool Follower::handle_message(const Append& append) {
     Log& log = copy_.get_log();
     copy_.raise_persisted_lsn(std::min(append.persisted_lsn, log.get_last_lsn()));
     log.set_retained_lsn(append.retained_lsn, options_.min_retained_log_bytes);
+    if (append.awaits_receipt) schedule_submission();
   }
   return is_valid;
 }
@@ -245,10 +247,21 @@ bool Follower::handle_batch(ByteView batch, const Append& append) {
       if (copy_.is_loaded()) copy_.flush_log();
     });
   }
-  const bool is_urgent =
-      append.awaits_receipt && copy_.get_sync_latency() > session_.round_trip_time;
-  schedule_acknowledgment(is_urgent ? Duration::zero() : options_.acknowledgment_delay);
+  schedule_acknowledgment(options_.acknowledgment_delay);
   return true;
+}
+
+// A sync that is faster than a round trip makes the submission unnecessary, unless it is late.
+void Follower::schedule_submission() {
+  awaited_lsn_ = copy_.get_log().get_last_lsn();
+  if (submission_timer_.is_pending()) return;
+  const bool is_urgent = copy_.get_sync_latency() > session_.round_trip_time;
+  submission_timer_.start_at(
+      is_urgent ? TimePoint::min() : scheduler_.get_time() + options_.acknowledgment_delay, [this] {
+        if (copy_.is_loaded() && copy_.get_log().get_submitted_lsn() < awaited_lsn_) {
+          copy_.get_log().submit_records();
+        }
+      });
 }
 
 bool Follower::handle_piece(ByteView piece) {
@@ -278,7 +291,8 @@ void Follower::handle_storage_progress() {
   if (session_.phase != Phase::kStreaming) return;
   if (session_.copied_bytes != 0 && copy_.is_consistent()) session_.copied_bytes = 0;
   complete_catch_up();
-  if (copy_.get_log().get_synced_lsn() > session_.acknowledged_synced_lsn) {
+  if (copy_.get_log().get_synced_lsn() > session_.acknowledged_synced_lsn ||
+      copy_.get_log().get_submitted_lsn() > session_.acknowledged_submitted_lsn) {
     schedule_acknowledgment(Duration::zero());
   }
 }
@@ -322,6 +336,10 @@ void Follower::send_acknowledgment() {
   if (session_.phase == Phase::kStreaming) {
     acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
     acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();
+    session_.acknowledged_submitted_lsn = copy_.get_log().get_submitted_lsn();
+    if (session_.acknowledged_submitted_lsn > acknowledgment.synced_lsn) {
+      acknowledgment.submitted_lsn = session_.acknowledged_submitted_lsn;
+    }
     // A restart drops the records of a staged import, also those that are synced.
     acknowledgment.is_voter = is_voter_ && !copy_.is_import_staged();
   }

@@ -86,6 +86,7 @@ class Follower {
     uint64_t received_count = 0;
     uint64_t read_round = 0;
     Duration round_trip_time{};
+    Lsn acknowledged_submitted_lsn = 0;
     Lsn acknowledged_synced_lsn = 0;
     uint64_t written_piece_count = 0;
     uint64_t copied_bytes = 0;
@@ -103,6 +104,7 @@ class Follower {
   bool handle_piece(ByteView piece);
   void handle_detector_change();
   void complete_catch_up();
+  void schedule_submission();
   void schedule_acknowledgment(Duration delay);
   void send_acknowledgment();
 
@@ -127,6 +129,8 @@ class Follower {
   PrimaryDetector primary_detector_;
   Timer flush_timer_;
   Timer acknowledgment_timer_;
+  Timer submission_timer_{scheduler_};
+  Lsn awaited_lsn_ = 0;  // Valid while submission_timer_ is pending.
 };
 
 }  // namespace minitx

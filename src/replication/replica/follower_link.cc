@@ -111,6 +111,13 @@ void FollowerLink::send_read_round() {
   if (progress_.is_voter && is_responsive()) send_append(AppendKind::kReadRound, {});
 }
 
+void FollowerLink::request_submission(Lsn lsn) {
+  if (progress_.is_voter && is_responsive() && context_.observer.is_receipt_awaited() &&
+      std::max(progress_.submitted_lsn, session_.awaited_lsn) < std::min(lsn, session_.sent_lsn)) {
+    send_append(AppendKind::kHeartbeat, {});
+  }
+}
+
 void FollowerLink::announce_request(size_t message_bytes) {
   const size_t mebibyte_count = message_bytes >> 20;
   if (mebibyte_count <= kUnannouncedMebibyteCount) return;
@@ -223,7 +230,7 @@ void FollowerLink::begin_log(Lsn last_lsn) {
 bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   const TimePoint now = context_.scheduler.get_time();
   if (acknowledgment.append_send_time > now || acknowledgment.received_lsn > session_.sent_lsn ||
-      acknowledgment.synced_lsn > acknowledgment.received_lsn) {
+      std::max(acknowledgment.submitted_lsn, acknowledgment.synced_lsn) > acknowledgment.received_lsn) {
     return false;
   }
   // Also of a follower that is catching up: it can finish that from the next primary.
@@ -243,7 +250,7 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   read_next();
   if (!acknowledgment.is_voter) return true;
 
-  progress_ = {acknowledgment.received_lsn,    acknowledgment.synced_lsn,
+  progress_ = {acknowledgment.received_lsn, std::max(acknowledgment.submitted_lsn, acknowledgment.synced_lsn), acknowledgment.synced_lsn,
                acknowledgment.read_round,      true,
                acknowledgment.is_disk_healthy, acknowledgment.latest_sync_latency};
   if (acknowledgment.append_send_time > now - context_.options.primary_timeout) {
@@ -275,6 +282,7 @@ void FollowerLink::handle_receipt(const JournalReceipt& receipt) {
 void FollowerLink::apply_receipt() {
   progress_.synced_lsn = std::max(progress_.synced_lsn, session_.receipt->synced_lsn);
   progress_.received_lsn = std::max(progress_.received_lsn, progress_.synced_lsn);
+  progress_.submitted_lsn = std::max(progress_.submitted_lsn, progress_.synced_lsn);
   progress_.read_round = std::max(progress_.read_round, session_.receipt->read_round);
 }
 
@@ -395,6 +403,7 @@ void FollowerLink::send_append(AppendKind kind, ByteView data, LogDigest previou
                 .retained_lsn = context_.observer.get_retained_lsn(),
                 .requests_hand_over = context_.requests_hand_over,
                 .previous_digest = previous_digest};
+  if (append.awaits_receipt && kind != AppendKind::kReadRound) session_.awaited_lsn = session_.sent_lsn;
   session_.sent_persisted_lsn = append.persisted_lsn;
   session_.sent_retained_lsn = append.retained_lsn;
   do {

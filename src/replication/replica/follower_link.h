@@ -17,6 +17,7 @@ namespace minitx {
 // What a follower has confirmed on its current connection. All zero unless it is a voter.
 struct FollowerProgress {
   Lsn received_lsn = 0;
+  Lsn submitted_lsn = 0;
   Lsn synced_lsn = 0;
   uint64_t read_round = 0;
   bool is_voter = false;
@@ -82,6 +83,8 @@ class FollowerLink {
   // monitor the primary.
   void send_heartbeat();
   void send_read_round();
+  // Tells the follower that a reply waits for `lsn`, unless it knows that.
+  void request_submission(Lsn lsn);
   // See ReplicatedLog.
   void announce_request(size_t message_bytes);
   bool has_unsent_announcement() const { return announcement_timer_.is_pending(); }
@@ -112,6 +115,7 @@ class FollowerLink {
     Lsn sent_retained_lsn = 0;
     Lsn rejoin_lsn = 0;
     Lsn sent_lsn = 0;
+    Lsn awaited_lsn = 0;  // The value of sent_lsn at the last Append with awaits_receipt.
     uint64_t sent_piece_count = 0;
     // By piece count while copying, by LSN afterwards.
     ByteWindow window;

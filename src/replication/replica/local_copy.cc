@@ -227,6 +227,7 @@ Status LocalCopy::reload(bool is_truncated) {
   stored_persisted_lsn_ =
       find_last_data_lsn(get_log().get_ballot_ends(), storage_.get_stored_persisted_lsn());
   raise_ballot(get_lsn_ballot(last_lsn));
+  get_log().prepare_submission();
   watch_background_io();
   if (is_log_full()) checkpoint_timer_.defer([this] { start_due_checkpoint(); });
   return {};

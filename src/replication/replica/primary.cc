@@ -93,6 +93,17 @@ void Primary::expedite_records() {
   flush_timer_.defer([this] { flush_log(); });
 }
 
+void Primary::request_replication(Lsn lsn) {
+  if (lsn <= awaited_lsn_) return;
+  awaited_lsn_ = lsn;
+  if (submission_timer_.is_pending()) return;
+  submission_timer_.defer([this] {
+    if (copy_.get_log().get_sealed_lsn() < awaited_lsn_) flush_log();
+    copy_.get_log().submit_records();
+    for (const auto& link : links_) link->request_submission(awaited_lsn_);
+  });
+}
+
 void Primary::flush_log() {
   lazy_flush_timer_.cancel();
   copy_.flush_log();
@@ -188,7 +199,7 @@ void Primary::update_positions() {
       std::max(confirmed_read_round_,
                get_majority_value(context_.read_round, &FollowerProgress::read_round));
   replicated_lsn_ =
-      std::max(replicated_lsn_, get_majority_value(last_lsn_, &FollowerProgress::received_lsn));
+      std::max(replicated_lsn_, get_majority_value(copy_.get_log().get_submitted_lsn(), &FollowerProgress::submitted_lsn));
   const Lsn synced_lsn = get_majority_value(update_own_synced_lsn(), &FollowerProgress::synced_lsn);
   // An earlier ballot's record can lose an election although a majority has it.
   if (get_lsn_ballot(synced_lsn) == ballot_) {

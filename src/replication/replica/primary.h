@@ -22,7 +22,6 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
    public:
     virtual ~Observer() = default;
     // See Participant.
-    virtual bool is_awaiting_replication() const = 0;
     virtual void handle_log_progress() = 0;
     // Returns whether the primary cannot serve, because no manager can send its failure entry.
     virtual bool is_failure_entry_unreachable() const = 0;
@@ -69,6 +68,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Ballot get_ballot() const override { return ballot_; }
   Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) override;
   void expedite_records() override;
+  void request_replication(Lsn lsn) override;
   void announce_request(size_t message_bytes) override {
     for (const auto& link : links_) link->announce_request(message_bytes);
   }
@@ -76,7 +76,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
     return std::ranges::any_of(links_, &FollowerLink::has_unsent_announcement);
   }
   Lsn get_last_lsn() const override { return last_lsn_; }
-  Lsn get_replicated_lsn() const override { return links_.empty() ? last_lsn_ : replicated_lsn_; }
+  Lsn get_replicated_lsn() const override { return replicated_lsn_; }
   Lsn get_persisted_lsn() const override { return copy_.get_persisted_lsn(); }
   uint32_t find_digest(Lsn lsn) const override {
     return copy_.get_digests().find_position(lsn).digest;
@@ -104,7 +104,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
 
   Lsn get_retained_lsn() const override;
   bool is_receipt_awaited() const override {
-    return is_handing_over_ || observer_.is_awaiting_replication();
+    return is_handing_over_ || awaited_lsn_ > replicated_lsn_;
   }
   bool has_majority_without(const FollowerLink& follower, Lsn lsn) const override;
   void handle_follower_progress() override { update_positions(); }
@@ -147,6 +147,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
 
   Lsn last_lsn_;
   Lsn replicated_lsn_ = 0;
+  Lsn awaited_lsn_ = 0;  // The highest argument of request_replication.
   uint64_t confirmed_read_round_ = 0;
   // One per pass with an unpersisted record, so max_unpersisted_bytes bounds it.
   std::deque<CommitGroup> commit_groups_;
@@ -161,6 +162,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   uint32_t unusable_heartbeat_count_ = 0;
   Timer flush_timer_;
   Timer lazy_flush_timer_;
+  Timer submission_timer_{scheduler_};
   Timer read_round_timer_;
   Timer heartbeat_timer_;
   Timer term_end_timer_;

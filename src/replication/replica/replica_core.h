@@ -84,9 +84,6 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool may_follow_history(std::span<const PrimaryTerm> terms) override;
   PrimaryTerm create_term() override;
   void handle_follower_change() override;
-  bool is_awaiting_replication() const override {
-    return participant_ && participant_->is_awaiting_replication();
-  }
   void handle_log_progress() override;
   bool is_failure_entry_unreachable() const override {
     return !participant_ && primary_->is_established() && !manager_.is_registered();

@@ -81,7 +81,7 @@ enum class AppendKind : uint8_t {
 struct Append {
   static constexpr MessageType kType = 68;
   AppendKind kind = AppendKind::kHeartbeat;
-  // A reply waits for the follower to have the batch in memory, synced or not.
+  // A reply waits for the follower to submit its log (Log::submit_records).
   bool awaits_receipt = false;
   // On the primary's clock.
   TimePoint send_time;
@@ -111,6 +111,7 @@ struct AppendReply {
   Duration hold_time{};
   uint64_t read_round = 0;
   Lsn received_lsn = 0;
+  Lsn submitted_lsn = 0;  // See Log. May be 0 if it equals synced_lsn.
   Lsn synced_lsn = 0;
   // Of the checkpoint pieces since BeginCopy.
   uint64_t written_piece_count = 0;
@@ -122,7 +123,7 @@ struct AppendReply {
   bool lacks_space_for_copy = false;
   bool is_primary_monitored = false;  // See PrimaryDetector.
   uint64_t incarnation = 0;           // See make_ballot_tag.
-  MINITX_COMPACT_FIELDS(append_send_time, hold_time, read_round, received_lsn, synced_lsn,
+  MINITX_COMPACT_FIELDS(append_send_time, hold_time, read_round, received_lsn, submitted_lsn, synced_lsn,
                         written_piece_count, is_voter, is_disk_healthy, latest_sync_latency,
                         is_log_full, lacks_space_for_copy, is_primary_monitored, incarnation)
 };

@@ -36,7 +36,6 @@ class Participant final : private InboundObserver, private LinkObserver {
   // Returns whether the failure log has a later ballot of this node. If so, nothing is served.
   bool is_deposed() const;
   // Returns whether a reply could leave once the log is replicated, before it is persisted.
-  bool is_awaiting_replication() const { return replies_.is_awaiting_replication(); }
   ParticipantStatistics get_statistics() const;
   ContentionReport get_contention_report() const;
 

@@ -36,6 +36,9 @@ class ReplicatedLog {
   virtual Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) = 0;
   // Makes every appended record immediate.
   virtual void expedite_records() = 0;
+  // A message waits for get_replicated_lsn() to reach `lsn`. Without this call, that may happen
+  // only with the sync.
+  virtual void request_replication(Lsn /*lsn*/) {}
   // A large request is arriving. Its vote and its commit are single steps without heartbeats, for
   // which the followers then allow time.
   virtual void announce_request(size_t /*message_bytes*/) {}
@@ -43,7 +46,8 @@ class ReplicatedLog {
   virtual bool has_unsent_announcement() const { return false; }
 
   virtual Lsn get_last_lsn() const = 0;
-  // In memory on a majority. At least get_persisted_lsn(). With one replica, get_last_lsn().
+  // A majority has synced it, or has submitted it to the kernel, which syncs it even if the process
+  // is stopped or killed. At least get_persisted_lsn().
   virtual Lsn get_replicated_lsn() const = 0;
   // Synced on a majority.
   virtual Lsn get_persisted_lsn() const = 0;

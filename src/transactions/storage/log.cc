@@ -123,6 +123,25 @@ void Log::flush() {
   start_next_write();
 }
 
+void Log::prepare_submission() {
+  recovered_lsn_ = last_lsn_;
+  tail_.open_file();
+}
+
+void Log::submit_records() {
+  requested_submission_lsn_ = sealed_lsn_;
+  continue_submission();
+}
+
+void Log::continue_submission() {
+  // Until the barrier, a restart opens another log.
+  if (get_submitted_lsn() >= requested_submission_lsn_ || get_synced_lsn() < recovered_lsn_ ||
+      sync_barrier_) {
+    return;
+  }
+  tail_.submit_batches(list_batches_in_memory(), get_synced_lsn(), segment_.sequence);
+}
+
 void Log::confirm_synced_records() {
   if (is_damaged() || synced_end_.sequence == 0 || confirmation_file_lsn_ == get_synced_lsn()) {
     return;
@@ -183,6 +202,8 @@ void Log::start_next_write() {
     sealed_lsn_ = last_lsn_ = truncation_->last_lsn;
     damaged_lsn_ = std::min(damaged_lsn_, last_lsn_);
     truncate_ballot_ends(ballot_ends_, last_lsn_);
+    recovered_lsn_ = requested_submission_lsn_ = 0;
+    tail_.clear_entries();
     Task on_done = std::move(truncation_->on_done);
     truncation_.reset();
     switch_segment(last_lsn_);
@@ -264,6 +285,7 @@ void Log::finish_write() {
   }
   store_newest_segment();
   start_next_write();
+  continue_submission();
   on_synced_();
 }
 

@@ -9,6 +9,7 @@
 #include "storage/disk_queue.h"
 #include "storage/log_confirmation.h"
 #include "storage/log_scan.h"
+#include "storage/log_tail.h"
 #include "storage/segment_pool.h"
 
 namespace minitx {
@@ -22,7 +23,8 @@ class Log {
   using SequenceWriter =
       absl::AnyInvocable<void(const NewestSegment& segment, DiskCallback callback)>;
 
-  // Continues the log of `scan` in a new segment. Calls `on_synced` after each write.
+  // Continues the log of `scan` in a new segment. Calls `on_synced` after each write, and
+  // when get_submitted_lsn() has grown.
   // Precondition: the scanned files are durable, and the torn one is removed.
   Log(StorageContext& context, const LogAnchor& anchor, LogScan scan, Task on_synced,
       SequenceWriter store_sequence);
@@ -39,12 +41,18 @@ class Log {
   void seal_batch();
   // Seals, and syncs every appended record: now, or when the write in flight has finished.
   void flush();
+  // Creates the file of the LogTailWriter, so that the first submit_records does not wait for that.
+  void prepare_submission();
+  // Makes get_submitted_lsn() reach get_sealed_lsn(), if possible before the sync. Call flush too.
+  void submit_records();
 
   uint64_t get_log_id() const { return log_id_; }
   Lsn get_last_lsn() const { return last_lsn_; }
   // The last record of the last batch.
   Lsn get_sealed_lsn() const { return sealed_lsn_; }
   Lsn get_synced_lsn() const { return index_.get_end_lsn(); }
+  // The records up to this LSN reach the disk even if the process never runs again.
+  Lsn get_submitted_lsn() const { return std::max(get_synced_lsn(), tail_.get_submitted_lsn()); }
   // The confirmation file and the NewestSegment show that the records up to this LSN were synced,
   // so that their loss cannot pass as a torn tail. It does not advance while is_damaged().
   Lsn get_confirmed_lsn() const { return confirmed_lsn_; }
@@ -124,6 +132,7 @@ class Log {
   bool is_segment_damaged() const { return is_damaged() && segment_.sequence == damaged_sequence_; }
   void start_next_write();
   void start_write();
+  void continue_submission();
   void switch_segment(Lsn previous_lsn);
   void finish_write();
   void store_newest_segment();
@@ -193,6 +202,14 @@ class Log {
   DiskQueue queue_;
   DiskQueue sequence_queue_{context_};
   LogConfirmationWriter confirmation_writer_{context_};
+
+  // The tail file can hold the only copy of the records up to this LSN, from an earlier process.
+  Lsn recovered_lsn_ = 0;
+  Lsn requested_submission_lsn_ = 0;
+  LogTailWriter tail_{context_, log_id_, [this] {
+                        continue_submission();
+                        on_synced_();
+                      }};
 };
 
 // Returns the last LSN that two logs of one node share, given their Log::get_ballot_ends(), or 0.

@@ -82,14 +82,20 @@ StatusOr<NewestSegment> read_newest_segment(Disk& disk, Lsn* persisted_lsn) {
   return newest_segment;
 }
 
-StatusOr<Bytes> read_journaled_tail(Disk& disk, uint64_t log_id, Lsn last_lsn) {
+StatusOr<Bytes> read_journaled_tail(Disk& disk, uint64_t log_id, const LogIndex& index) {
   MirroredValue stored;
   NewestSegment newest_segment;
   JournalReference journal;
   MINITX_RETURN_IF_ERROR(
       read_stored_metadata(disk, stored, newest_segment, nullptr, &journal).status());
-  if (!journal.extends_log(log_id)) return Bytes();
-  return read_journal_batches(disk, journal, last_lsn);
+  MINITX_ASSIGN_OR_RETURN(const Bytes tail, read_log_tail(disk, log_id, index));
+  if (!journal.extends_log(log_id)) return tail;
+  Lsn last_lsn = index.get_end_lsn();
+  for (ByteView batches = tail; !batches.empty();) {
+    last_lsn = get_batch_header(take_batch(batches)).get_last_lsn();
+  }
+  MINITX_ASSIGN_OR_RETURN(const Bytes batches, read_journal_batches(disk, journal, last_lsn));
+  return tail + batches;
 }
 
 Storage::Storage(const StorageOptions& options, Disk& disk, Scheduler& scheduler,
@@ -188,6 +194,9 @@ void Storage::open_log() {
     queue_->push_directory_sync();
     return queue_->push_task([this] { open_log(); });
   }
+  StatusOr<Bytes> tail =
+      read_log_tail(context_.disk, store_->get_manifest().anchor.log_id, scan->index);
+  if (!tail.ok()) return finish_exclusive_operation(tail.status());
   if (!scan->torn_file_name.empty()) {
     queue_->push([this, name = scan->torn_file_name](DiskCallback callback) {
       callback(context_.disk.remove_file(name));
@@ -209,9 +218,10 @@ void Storage::open_log() {
       store_newest_segment({store_->get_manifest().anchor.log_id, sequence}, std::move(callback));
     });
   }
-  queue_->push_task([this, scan = *std::move(scan)]() mutable {
+  queue_->push_task([this, scan = *std::move(scan), tail = *std::move(tail)]() mutable {
     create_log(std::move(scan));
-    recover_journal();
+    Status status = append_recovered_batches(tail);
+    status.ok() ? recover_journal() : finish_exclusive_operation(std::move(status));
   });
 }
 
@@ -236,6 +246,10 @@ void Storage::recover_journal() {
 Status Storage::append_journal_batches() {
   if (!is_rule_enabled(SafetyRule::kJournalRecovery)) return {};
   MINITX_ASSIGN_OR_RETURN(const Bytes batches, journal_link_.take_batches(log_->get_last_lsn()));
+  return append_recovered_batches(batches);
+}
+
+Status Storage::append_recovered_batches(ByteView batches) {
   MINITX_RETURN_IF_ERROR(
       visit_batches(batches, [this](ByteView batch) { return log_->append_batch(batch); }));
   log_->flush();

@@ -39,9 +39,9 @@ struct ReplicaMetadata {
 StatusOr<ReplicaMetadata> read_metadata(Disk& disk);
 // Sets `persisted_lsn`, if given, to the persisted LSN that the metadata has for the result's log.
 StatusOr<NewestSegment> read_newest_segment(Disk& disk, Lsn* persisted_lsn = nullptr);
-// Returns the concatenated batches that only the host journal holds, for the log with `log_id` that
-// ends at `last_lsn`. Changes no file.
-StatusOr<Bytes> read_journaled_tail(Disk& disk, uint64_t log_id, Lsn last_lsn);
+// Returns the concatenated batches that only the tail file or the host journal holds, for the log
+// with `log_id` and `index`. Changes no file.
+StatusOr<Bytes> read_journaled_tail(Disk& disk, uint64_t log_id, const LogIndex& index);
 
 class CheckpointImport;
 class CheckpointScrubber;
@@ -60,8 +60,8 @@ class Storage {
   // Each abandons a running checkpoint, and invalidates the reference from get_log. The callback
   // may call any method. It does not run after StorageHandler::handle_storage_failure.
 
-  // Verifies the log, cuts a torn tail, syncs what it found, and appends the batches of the host
-  // journal. Fails with kCorruption, naming file and offset, if synced data is damaged.
+  // Verifies the log, cuts a torn tail, syncs what it found, and appends the batches of the tail
+  // file and of the host journal. Fails with kCorruption, naming file and offset, if synced data is damaged.
   void open(StorageCallback callback);
   // Like open, with an empty log and image, whatever the directory held. `metadata` is durable
   // before any data is erased. Abandons any other exclusive operation.
@@ -157,6 +157,7 @@ class Storage {
   void erase_data(Task on_erased);
   void create_log(LogScan scan);
   Status append_journal_batches();
+  Status append_recovered_batches(ByteView batches);
   void update_journal_link();
   void commit_import(std::vector<std::string> old_segment_names, DiskCallback callback);
   // Frees the space that an abandoned import or checkpoint has added to the extent file.

@@ -23,9 +23,10 @@ File::~File() { close(descriptor); }
 
 int Disk::write(const FileHandle& file, const char* data, size_t length, off_t offset, bool sync) {
   Lock lock(mutex_);
-  if (const int error = wait_for_access(lock, true)) return error;
+  const bool is_only_cached = file->has_background_syncs && mode_ == "freeze";
+  if (const int error = is_only_cached ? 0 : wait_for_access(lock, true)) return error;
   const uint64_t id = ++last_id_;
-  UnsyncedWrite undo{id, file, offset, std::string(length, '\0')};
+  UnsyncedWrite undo{id, file, offset, std::string(length, '\0'), is_only_cached};
   if (pread(file->descriptor, undo.old_data.data(), length, offset) < 0) return -errno;
   const int result = get_result(pwrite(file->descriptor, data, length, offset));
   if (result < 0) return result;
@@ -37,6 +38,11 @@ int Disk::write(const FileHandle& file, const char* data, size_t length, off_t o
 
 int Disk::sync_file(const File& file) {
   Lock lock(mutex_);
+  if (file.has_background_syncs) {
+    complete_background_syncs();
+    background_syncs_.push_back({file.inode, last_id_, std::chrono::steady_clock::now() + latency_});
+    return 0;
+  }
   return sync_writes(lock, [&, last_id = last_id_](const UnsyncedWrite& each) {
     return each.file->inode == file.inode && each.id <= last_id;
   });
@@ -83,9 +89,12 @@ void Disk::set_latency(std::chrono::microseconds latency) {
 
 void Disk::set_mode(const std::string& mode) {
   const Lock lock(mutex_);
+  complete_background_syncs();
   mode_ = mode;
   if (mode == "power_off") {
     ++power_loss_count_;
+    background_syncs_.clear();
+    discard_writes([](const UnsyncedWrite& each) { return each.is_only_cached; }, 1.0);
     discard_writes([](const UnsyncedWrite&) { return true; }, random_() % 2 == 0 ? 1.0 : 0.5);
     discard_entries();
   }
@@ -113,11 +122,27 @@ int Disk::sync_writes(Lock& lock, const Filter& filter) {
     discard_writes(filter, 1.0);
     return -EIO;
   }
+  commit_writes(filter);
+  return 0;
+}
+
+void Disk::complete_background_syncs() {
+  if (mode_ != "heal" && mode_ != "full") return;
+  const auto now = std::chrono::steady_clock::now();
+  background_syncs_.remove_if([&](const BackgroundSync& sync) {
+    if (sync.end_time > now) return false;
+    commit_writes([&](const UnsyncedWrite& each) {
+      return each.file->inode == sync.inode && each.id <= sync.last_id;
+    });
+    return true;
+  });
+}
+
+void Disk::commit_writes(const Filter& filter) {
   for (const UnsyncedWrite& write : writes_) {
     if (filter(write)) protect_range(write);
   }
   writes_.remove_if(filter);
-  return 0;
 }
 
 void Disk::protect_range(const UnsyncedWrite& synced) {

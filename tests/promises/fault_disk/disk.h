@@ -30,6 +30,7 @@ struct File {
 
   int descriptor;
   ino_t inode;
+  bool has_background_syncs = false;  // See main.cc.
 };
 using FileHandle = std::shared_ptr<File>;
 
@@ -56,6 +57,12 @@ class Disk {
     FileHandle file;
     off_t offset;
     std::string old_data;
+    bool is_only_cached = false;  // The disk was frozen, so a power loss keeps nothing of it.
+  };
+  struct BackgroundSync {
+    ino_t inode;
+    uint64_t last_id;
+    std::chrono::steady_clock::time_point end_time;
   };
   struct UnsyncedEntry {
     uint64_t id;  // Shared by the two entries of a rename.
@@ -68,6 +75,8 @@ class Disk {
   int wait_for_access(Lock& lock, bool needs_space);
   int wait_for_sync(Lock& lock);
   int sync_writes(Lock& lock, const Filter& filter);
+  void complete_background_syncs();
+  void commit_writes(const Filter& filter);
   // Keeps the reversal of an older write from destroying the data of `synced`.
   void protect_range(const UnsyncedWrite& synced);
   void discard_writes(const Filter& filter, double loss_probability);
@@ -80,6 +89,7 @@ class Disk {
   std::chrono::microseconds latency_{0};
   std::list<UnsyncedWrite> writes_;
   std::list<UnsyncedEntry> entries_;
+  std::list<BackgroundSync> background_syncs_;
   uint64_t last_id_ = 0;
   uint64_t power_loss_count_ = 0;
   std::mt19937 random_{std::random_device()()};

@@ -17,6 +17,10 @@
 //
 // A write with O_DSYNC syncs only its own range. A new, renamed or removed file needs a sync of
 // its directory. File sizes are durable at once.
+//
+// A replica writes log.tail to the page cache, and only submits its syncs. FUSE would block each
+// write behind a running sync, unlike a local file system. That file therefore takes writes even in
+// a freeze, and its sync returns at once, but takes effect only when any other sync would.
 #define FUSE_USE_VERSION 35
 #include <fcntl.h>
 #include <fuse.h>
@@ -57,6 +61,7 @@ int open_file(const char* path, mode_t mode, fuse_file_info* info) {
   });
   if (descriptor < 0) return descriptor;
   info->fh = reinterpret_cast<uint64_t>(new FileHandle(std::make_shared<File>(descriptor)));
+  get_file(info)->has_background_syncs = std::string_view(path).ends_with("/log.tail");
   return 0;
 }
 

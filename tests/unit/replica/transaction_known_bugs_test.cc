@@ -71,25 +71,6 @@ TEST_F(TransactionKnownBugTest, CrashAfterADiskStallUndoesNoOldAcknowledgment) {
   EXPECT_KNOWN_BUG("KB18", EXPECT_EQ(rollback_count_, 0));
 }
 
-TEST_F(TransactionKnownBugTest, KillAfterAPauseUndoesNoOldAcknowledgment) {
-  start_cluster(1);
-  get_replica(0).disk.get_options().sync_latency = {5ms, 5ms};
-  increment_counter();
-  // The second record waits in the process for the write of the first.
-  for (int count = 0; count < 2; ++count) {
-    const TransactionResult result =
-        execute(Minitransaction().add(0, 0, 1), {Acknowledgment::kEarly});
-    ASSERT_TRUE(result.committed && !result.durable);
-  }
-  get_replica(0).process->pause();
-  world_.run_for(2s);
-  get_replica(0).kill();
-  start_machine(get_replica(0));
-  wait_until_healthy();
-  world_.run_for(1s);
-  EXPECT_KNOWN_BUG("LX1", EXPECT_EQ(rollback_count_, 0));
-}
-
 TEST_F(TransactionKnownBugTest, StoppedClockGivesNoEarlyResultThatIsAlreadyLost) {
   start_cluster(1);
   Client& client = connect_client();

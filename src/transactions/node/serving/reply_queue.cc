@@ -131,6 +131,7 @@ void ReplyQueue::advance_reply(InboundConnection& connection, std::unique_ptr<Pe
              is_rule_enabled(SafetyRule::kReplicateBeforeReply)) {
     queue = &awaiting_replication_;
     position = pending->local_lsn;
+    context_.log.request_replication(position);
   } else if (pending->read_ticket != 0 && !context_.log.is_read_confirmed(pending->read_ticket) &&
              is_rule_enabled(SafetyRule::kReadConfirmation)) {
     queue = &awaiting_confirmation_;

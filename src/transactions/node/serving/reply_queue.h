@@ -65,7 +65,6 @@ class ReplyQueue {
   // Later replies tell the start time of this prepare to the clients whose clocks are behind.
   void record_start_time(InboundConnection& connection, Duration start_time);
 
-  bool is_awaiting_replication() const { return !awaiting_replication_.empty(); }
   const InboundConnections& get_connections() const { return connections_; }
   size_t get_held_bytes() const { return held_bytes_; }
 

@@ -239,6 +239,7 @@ void Resolver::run_round(Resolution& resolution) {
     // The local vote counts only once it is replicated (S12).
     if (vote.vote_lsn > context_.log.get_replicated_lsn()) {
       replication_waiters_.emplace(vote.vote_lsn, vote.get_id());
+      context_.log.request_replication(vote.vote_lsn);
       return;
     }
     resolution.is_started = true;

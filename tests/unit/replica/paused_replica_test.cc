@@ -1,0 +1,78 @@
+// An early result must not depend on a further step of any replica (LX1).
+#include "unit/replica/test_cluster.h"
+
+namespace minitx {
+namespace {
+
+// The parameters are the replica count, and whether the pause ends in a power loss or in a kill.
+class PausedReplicaTest : public TestCluster,
+                          public testing::WithParamInterface<std::tuple<size_t, bool>> {
+ protected:
+  void start_nodes(size_t node_count) {
+    start_cluster(std::get<0>(GetParam()), node_count);
+    for (TestMachine& machine : machines_) {
+      if (machine.node_id) machine.disk.get_options().sync_latency = {5ms, 5ms};
+    }
+    for (int count = 0; count < 20; ++count) increment_counter(count % node_count);
+  }
+
+  void execute_early(const Minitransaction& transaction) {
+    const TransactionResult result = execute(transaction, {Acknowledgment::kEarly});
+    ASSERT_TRUE(result.committed && !result.durable);
+  }
+
+  void pause_and_crash_replicas() {
+    for (TestMachine& machine : machines_) {
+      if (machine.node_id) machine.process->pause();
+    }
+    world_.run_for(200ms);
+    for (TestMachine& machine : machines_) {
+      if (machine.node_id) std::get<1>(GetParam()) ? machine.lose_power() : machine.kill();
+    }
+    for (TestMachine& machine : machines_) {
+      if (machine.node_id) start_machine(machine);
+    }
+    wait_until_healthy();
+    world_.run_for(5s);
+  }
+};
+
+TEST_P(PausedReplicaTest, CrashAfterAPauseUndoesNoOldAcknowledgment) {
+  start_nodes(1);
+  // The later records wait in the process for the write of the first.
+  for (int count = 0; count < 3; ++count) execute_early(Minitransaction().add(0, 0, 1));
+  pause_and_crash_replicas();
+  ASSERT_EQ(rollback_count_, 0);
+  EXPECT_EQ(read_counter(), 23);
+}
+
+TEST_P(PausedReplicaTest, UpdatesOfSeveralNodesSurvive) {
+  start_nodes(2);
+  for (int count = 0; count < 3; ++count) {
+    execute_early(Minitransaction().add(0, 0, 1).add(1, 0, 1));
+  }
+  pause_and_crash_replicas();
+  ASSERT_EQ(rollback_count_, 0);
+  EXPECT_EQ(read_counter(0), 13);
+  EXPECT_EQ(read_counter(1), 13);
+}
+
+// No reply waits for the replication of these records when the primary sends them.
+TEST_P(PausedReplicaTest, EarlyReadOfPendingDurableUpdatesSurvives) {
+  start_nodes(1);
+  const SessionId writer_id = coordinator_->create_session({});
+  for (int count = 0; count < 2; ++count) {
+    coordinator_->execute(writer_id, Minitransaction().add(0, 0, 1), {}, [](TransactionResult) {});
+    world_.run_for(1ms);
+  }
+  execute_early(Minitransaction().compare(0, 0, encode(uint64_t{22})));
+  pause_and_crash_replicas();
+  ASSERT_EQ(rollback_count_, 0);
+  EXPECT_EQ(read_counter(), 22);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, PausedReplicaTest,
+                         testing::Combine(testing::Values(1, 3), testing::Bool()));
+
+}  // namespace
+}  // namespace minitx
