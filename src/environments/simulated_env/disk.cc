@@ -172,6 +172,7 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   Status submit_write(uint64_t offset, ByteView data) {
+    disk_.observer_(name_, true);
     const uint64_t start_offset = offset - offset % kDiskBlockBytes;
     const uint64_t block_count = (offset + data.size() - start_offset - 1) / kDiskBlockBytes + 1;
     Bytes blocks(block_count * kDiskBlockBytes, '\0');
@@ -377,8 +378,11 @@ SimulatedDisk::Snapshot SimulatedDisk::take_snapshot() const {
 
 void SimulatedDisk::lose_power(double keep_probability) {
   complete_submitted_syncs();
-  submitted_syncs_.clear();
   Random& random = world_.get_random();
+  // A stalled disk has accepted nothing from the page cache.
+  for (const SubmittedSync& sync : std::exchange(submitted_syncs_, {})) {
+    if (sync.completion_time == kEndOfTime) sync.file->lose_power(random, 0);
+  }
   for (const DirectoryChange& change : std::exchange(unsynced_changes_, {})) {
     if (random.draw_chance(keep_probability)) change.apply(durable_files_);
   }

@@ -148,6 +148,8 @@ void stress_checkpoints(Scenario& scenario, Random& random) {
   scenario.mix.early_probability = 0.9;
   scenario.mix.read_only_probability = 0.05;
   scenario.disk.sync_latency = {50us, 500us};
+  // Otherwise the tail file has nearly every record that a checkpoint overtakes.
+  scenario.disk.submission_latency = random.draw_choice<Duration>({10us, 30ms});
   scenario.replica_count = random.draw_choice({1, 1, 3});
   storage.step_bytes = kDiskBlockBytes;
   storage.max_unsynced_bytes = StorageOptions().max_unsynced_bytes;

@@ -28,7 +28,7 @@ std::vector<FaultKind> generate_fault_kinds(Random& random) {
   if (random.draw_chance(0.5)) {
     kinds.insert(kinds.end(), kinds.size() / 2 + 1,
                  random.draw_choice(
-                     {FaultKind::kCrashReplica, FaultKind::kCrashNode, FaultKind::kLoseLogTail}));
+                     {FaultKind::kCrashReplica, FaultKind::kCrashNode, FaultKind::kLoseLogTail, FaultKind::kLoseLogTail}));
   }
   return kinds;
 }

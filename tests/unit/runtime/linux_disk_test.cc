@@ -61,6 +61,22 @@ class LinuxDiskTest : public RuntimeTest {
   std::unique_ptr<File> file_ = unwrap(disk_->open_file("log", OpenMode::kCreateIfMissing));
 };
 
+TEST_F(LinuxDiskTest, SubmitsMoreUnalignedWritesThanTheKernelQueueHolds) {
+  file_ = unwrap(disk_->open_file("log", OpenMode::kExistingBuffered));
+  Bytes expected;
+  for (int index = 0; index < 100; ++index) {
+    const Bytes data(3, static_cast<char>(index));
+    const Status status = run_operation([&](DiskCallback callback) {
+      file_->write_and_submit_sync(expected.size(), data, std::move(callback));
+    });
+    ASSERT_TRUE(status.ok()) << status.message();
+    expected += data;
+  }
+  Block block('x');
+  ASSERT_TRUE(unwrap(disk_->open_file("log", OpenMode::kExisting))->read_blocking(0, block).ok());
+  EXPECT_EQ(block.get_view().substr(0, expected.size()), expected);
+}
+
 TEST_F(LinuxDiskTest, LinksOnlyAFileOfItsUserInADirectoryOfItsUser) {
   if (geteuid() != 0) GTEST_SKIP() << "changing the owner requires root";
   const std::string parent = directory_ + "/parent";
