@@ -218,7 +218,7 @@ class LinuxFile : public File {
 
   WorkerPool& pool_;
   DescriptorReserve& reserve_;
-  WriteRing* ring_;  // May be null.
+  WriteRing* ring_;           // May be null.
   SyncSubmitter* submitter_;  // Null unless the file is buffered.
   const std::string path_;
   FileDescriptor descriptor_;
@@ -261,16 +261,17 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
     std::string path = get_path(name);
     const int create_flag = mode == OpenMode::kCreateIfMissing ? O_CREAT : 0;
     const bool is_buffered = mode == OpenMode::kExistingBuffered;
-    FileDescriptor descriptor = reserve_.open_at(
-        descriptor_, name.c_str(), access_flag_ | (is_buffered ? 0 : O_DIRECT) | create_flag, owner_);
+    FileDescriptor descriptor =
+        reserve_.open_at(descriptor_, name.c_str(),
+                         access_flag_ | (is_buffered ? 0 : O_DIRECT) | create_flag, owner_);
     struct stat attributes {};
     if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0) {
       const int error = errno;
       return classify_read_error(error, make_open_error("open for direct I/O", path));
     }
-    return std::unique_ptr<File>(std::make_unique<LinuxFile>(loop_, pool_, reserve_, ring_.get(), is_buffered ? &submitter_ : nullptr,
-                                                             std::move(path), std::move(descriptor),
-                                                             attributes.st_size));
+    return std::unique_ptr<File>(std::make_unique<LinuxFile>(
+        loop_, pool_, reserve_, ring_.get(), is_buffered ? &submitter_ : nullptr, std::move(path),
+        std::move(descriptor), attributes.st_size));
   }
 
   void create_file(const std::string& name, DiskCallback callback) override {

@@ -27,8 +27,8 @@ std::vector<FaultKind> generate_fault_kinds(Random& random) {
   for (FaultKind& kind : kinds) kind = static_cast<FaultKind>(random.draw_index(kFaultKindCount));
   if (random.draw_chance(0.5)) {
     kinds.insert(kinds.end(), kinds.size() / 2 + 1,
-                 random.draw_choice(
-                     {FaultKind::kCrashReplica, FaultKind::kCrashNode, FaultKind::kLoseLogTail, FaultKind::kLoseLogTail}));
+                 random.draw_choice({FaultKind::kCrashReplica, FaultKind::kCrashNode,
+                                     FaultKind::kLoseLogTail, FaultKind::kLoseLogTail}));
   }
   return kinds;
 }

@@ -230,7 +230,8 @@ void FollowerLink::begin_log(Lsn last_lsn) {
 bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   const TimePoint now = context_.scheduler.get_time();
   if (acknowledgment.append_send_time > now || acknowledgment.received_lsn > session_.sent_lsn ||
-      std::max(acknowledgment.submitted_lsn, acknowledgment.synced_lsn) > acknowledgment.received_lsn) {
+      std::max(acknowledgment.submitted_lsn, acknowledgment.synced_lsn) >
+          acknowledgment.received_lsn) {
     return false;
   }
   // Also of a follower that is catching up: it can finish that from the next primary.
@@ -250,9 +251,13 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   read_next();
   if (!acknowledgment.is_voter) return true;
 
-  progress_ = {acknowledgment.received_lsn, std::max(acknowledgment.submitted_lsn, acknowledgment.synced_lsn), acknowledgment.synced_lsn,
-               acknowledgment.read_round,      true,
-               acknowledgment.is_disk_healthy, acknowledgment.latest_sync_latency};
+  progress_ = {acknowledgment.received_lsn,
+               std::max(acknowledgment.submitted_lsn, acknowledgment.synced_lsn),
+               acknowledgment.synced_lsn,
+               acknowledgment.read_round,
+               true,
+               acknowledgment.is_disk_healthy,
+               acknowledgment.latest_sync_latency};
   if (acknowledgment.append_send_time > now - context_.options.primary_timeout) {
     const Duration elapsed = now - acknowledgment.append_send_time;
     round_trip_time_.add_sample(elapsed - std::clamp(acknowledgment.hold_time, {}, elapsed));
@@ -403,7 +408,8 @@ void FollowerLink::send_append(AppendKind kind, ByteView data, LogDigest previou
                 .retained_lsn = context_.observer.get_retained_lsn(),
                 .requests_hand_over = context_.requests_hand_over,
                 .previous_digest = previous_digest};
-  if (append.awaits_receipt && kind != AppendKind::kReadRound) session_.awaited_lsn = session_.sent_lsn;
+  if (append.awaits_receipt && kind != AppendKind::kReadRound)
+    session_.awaited_lsn = session_.sent_lsn;
   session_.sent_persisted_lsn = append.persisted_lsn;
   session_.sent_retained_lsn = append.retained_lsn;
   do {

@@ -198,8 +198,9 @@ void Primary::update_positions() {
   confirmed_read_round_ =
       std::max(confirmed_read_round_,
                get_majority_value(context_.read_round, &FollowerProgress::read_round));
-  replicated_lsn_ =
-      std::max(replicated_lsn_, get_majority_value(copy_.get_log().get_submitted_lsn(), &FollowerProgress::submitted_lsn));
+  replicated_lsn_ = std::max(
+      replicated_lsn_,
+      get_majority_value(copy_.get_log().get_submitted_lsn(), &FollowerProgress::submitted_lsn));
   const Lsn synced_lsn = get_majority_value(update_own_synced_lsn(), &FollowerProgress::synced_lsn);
   // An earlier ballot's record can lose an election although a majority has it.
   if (get_lsn_ballot(synced_lsn) == ballot_) {

@@ -32,8 +32,7 @@ Status inspect_log(Disk& disk, const LogAnchor& anchor, RecordVisitor apply_reco
   };
   MINITX_RETURN_IF_ERROR(
       replay_log_index(disk, anchor.log_id, scan.index, anchor.checkpoint_lsn, visit_record));
-  MINITX_ASSIGN_OR_RETURN(const Bytes tail,
-                          read_journaled_tail(disk, anchor.log_id, scan.index));
+  MINITX_ASSIGN_OR_RETURN(const Bytes tail, read_journaled_tail(disk, anchor.log_id, scan.index));
   return visit_batches(tail, [&](ByteView batch) {
     report.last_lsn = get_batch_header(batch).get_last_lsn();
     extend_ballot_ends(report.ballot_ends, report.last_lsn);

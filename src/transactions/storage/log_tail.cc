@@ -63,9 +63,10 @@ void LogTailWriter::open_file() {
     file_ = *std::move(file);
     on_progress_();
   };
-  context_.disk.create_file(kLogTailName, [&disk = context_.disk, on_durable](Status status) {
-    status.ok() ? disk.sync_directory(on_durable) : on_durable(status);
-  });
+  context_.disk.create_file(kLogTailName,
+                            [&disk = context_.disk, on_durable](const Status& status) {
+                              status.ok() ? disk.sync_directory(on_durable) : on_durable(status);
+                            });
 }
 
 void LogTailWriter::submit_batches(std::span<const ByteView> batch_lists, Lsn synced_lsn,

@@ -61,7 +61,8 @@ class Storage {
   // may call any method. It does not run after StorageHandler::handle_storage_failure.
 
   // Verifies the log, cuts a torn tail, syncs what it found, and appends the batches of the tail
-  // file and of the host journal. Fails with kCorruption, naming file and offset, if synced data is damaged.
+  // file and of the host journal. Fails with kCorruption, naming file and offset, if synced data is
+  // damaged.
   void open(StorageCallback callback);
   // Like open, with an empty log and image, whatever the directory held. `metadata` is durable
   // before any data is erased. Abandons any other exclusive operation.

@@ -40,7 +40,8 @@ int Disk::sync_file(const File& file) {
   Lock lock(mutex_);
   if (file.has_background_syncs) {
     complete_background_syncs();
-    background_syncs_.push_back({file.inode, last_id_, std::chrono::steady_clock::now() + latency_});
+    background_syncs_.push_back(
+        {file.inode, last_id_, std::chrono::steady_clock::now() + latency_});
     return 0;
   }
   return sync_writes(lock, [&, last_id = last_id_](const UnsyncedWrite& each) {

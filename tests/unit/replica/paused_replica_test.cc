@@ -62,7 +62,8 @@ TEST_P(PausedReplicaTest, EarlyReadOfPendingDurableUpdatesSurvives) {
   start_nodes(1);
   const SessionId writer_id = coordinator_->create_session({});
   for (int count = 0; count < 2; ++count) {
-    coordinator_->execute(writer_id, Minitransaction().add(0, 0, 1), {}, [](TransactionResult) {});
+    coordinator_->execute(writer_id, Minitransaction().add(0, 0, 1), {},
+                          [](const TransactionResult&) {});
     world_.run_for(1ms);
   }
   execute_early(Minitransaction().compare(0, 0, encode(uint64_t{22})));
