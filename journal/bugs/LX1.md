@@ -1,17 +1,33 @@
-# LX1: a kill after a pause undoes early results that are as old as the pause (open)
+# LX1: a kill after a pause undid early results that were as old as the pause
 
 **Found by** an independent model-run test of the leads from a review of the core.
 
-**How it shows.** After `SIGSTOP` and, 2 s later, `SIGKILL` of a sole replica, the notices name results that are 2 s old. The same happens if all three replicas are paused and killed.
+**How it showed.** After `SIGSTOP` and, 2 s later, `SIGKILL` of a sole replica, the notices named results that were 2 s old. The same happened if all three replicas were paused and killed, or lost power.
 
-**Cause.** A log has one write in flight. An early result leaves while its record waits in the process for the next frame, and a paused process starts no write.
+**Cause.** A log has one write in flight. An early result left while its record waited in the process for the next frame, and a paused process starts no write.
 
-**Designs considered.** None has been built.
+**Fix.** A record is replicated (S12) only once a majority has synced or [submitted](../../docs/file-formats.md#tail-file) it. A worker thread writes it to `log.tail` through the page cache, which outlasts a kill.
+It then starts an `fdatasync` through Linux AIO, which a kernel work queue runs while the process is stopped. No vote or reply carries a point before that, so the rule covers every dependency of a result.
+A replica submits only while a reply waits for replication alone: an early result, or a vote whose locks block a request.
 
-| Design | Problem |
+| Rejected design | Problem |
 |---|---|
 | Reply once the record's frame is submitted | Under load, every vote and its locks wait for the previous sync. On ext4 the write also goes to an io_uring worker, which stops with the process. |
-| Copy each batch to the page cache first | It covers a kill, but not a pause and then a power loss. The write blocks the event loop while the file system is frozen. |
-| Submit each batch to a second ring file with Linux AIO (`O_DIRECT`, `RWF_DSYNC`), and reply after the submission | It should cover both. It needs a new file in the data directory, its recovery after a truncation of the log, the same on followers, and a thread for the submission, which can block. |
+| Only the page cache | It covers a kill, but not a pause and then a power loss. |
+| Direct AIO writes with `RWF_DSYNC` | They need a prewritten file, and each batch costs a write of the disk. Small entries in the page cache share one. |
 
-**Test.** `TransactionKnownBugTest.KillAfterAPauseUndoesNoOldAcknowledgment` is expected to fail.
+**Cost.** `bench kv` on two nodes, on ext4 without a journal. Two alternating runs at a load average near 90, so the figures are rough.
+
+| Load | Replicas | Before | After |
+|---|---|---|---|
+| Early, one client: p50, µs | 1 | 37, 40 | 111, 123 |
+| | 3 | 116, 139 | 307, 359 |
+| Early, 64 in flight: updates/s | 1 | 59,800, 66,900 | 40,000, 47,900 |
+| | 3 | 55,600, 56,500 | 35,200, 38,800 |
+| Durable, one client: p50, µs | 3 | 327, 339 | 375, 411 |
+
+Durable updates without conflicts never write the file; their differences are within the noise of the shared disk.
+The exit of a replica that has used AIO took 100 ms in place of 2 to 7 ms, since the kernel waits for RCU grace periods before it closes the sockets. The proxies report the exit without waiting for that.
+Where a sync blocks the writes of its file, as on FUSE, an early result waits for the previous sync of `log.tail`.
+
+**Tests.** `PausedReplicaTest`, `LogTailTest` and `test_paused_replicas.py`. On ext4 on a loop device, whose image was copied during the pause in place of a power loss, 4 of 6 trials undid a result before the fix, and 0 of 6 after it.

@@ -14,8 +14,10 @@ import urllib.request
 import minitx
 import pytest
 from counter_load import CounterLoad
-from local_cluster import MINITX, kill_process, run_in_background, wait_until
+from local_cluster import MINITX, run_in_background, wait_until
 from loopback_hosts import reserve_hosts
+from mounts import requires_fuse
+from unsynced_updates import UnsyncedUpdates
 
 REQUIRED_METRICS = [
     "aborts_total", "checkpoint_age_seconds", "durability_lag_seconds", "replication_lag_records",
@@ -130,19 +132,29 @@ def test_idle_connections_do_not_delay_the_exporter(exporter_address):
         assert select.select(sockets, [], [], 0)[0] == []
 
 
+@pytest.fixture
+def unsynced_updates(cluster):
+    with UnsyncedUpdates(cluster) as updates:
+        yield updates
+
+
+@requires_fuse
 @pytest.mark.parametrize("replica_count", [1])
 @pytest.mark.parametrize("crashes_again", [False, True], ids=["one-crash", "two-crashes"])
-def test_rollback_on_the_crashed_node_alone_is_counted(cluster, exporter_address, crashes_again):
+def test_rollback_on_the_crashed_node_alone_is_counted(
+    cluster, unsynced_updates, exporter_address, crashes_again
+):
     def get_metric(name):
         text = fetch_url(f"http://{exporter_address}/metrics")[1]
         return sum(map(float, re.findall(rf"^minitx_{name}{{.*}} (\S+)$", text, re.MULTILINE)))
 
     def crash_with_notice(client):
-        session, pid = client.create_session(), cluster.get_primary(0)["pid"]
-        for _ in range(20):
-            session.execute(minitx.Minitransaction().write(0, 0, bytes(1 << 16)), ack="early")
-        kill_process(pid)
-        cluster.start()
+        session, update = client.create_session(), minitx.Minitransaction().add(0, 0, 1)
+        session.execute(update, timeout=60)
+        unsynced_updates.freeze_disk()
+        with contextlib.suppress(minitx.OutcomeUnknownError, minitx.AbortedError):
+            session.execute(update, ack="early", timeout=1)
+        unsynced_updates.restart_after_power_loss()
         try:
             session.wait_until_durable(timeout=60)
         except minitx.RollbackError:
@@ -158,8 +170,7 @@ def test_rollback_on_the_crashed_node_alone_is_counted(cluster, exporter_address
     if crashes_again:
         with minitx.connect(cluster.cluster_file) as client:
             client.create_session().execute(minitx.Minitransaction().write(0, 0, b"durable"))
-        kill_process(cluster.get_primary(0)["pid"])
-        cluster.start()
+        unsynced_updates.restart_after_power_loss()
         cluster.wait_until_healthy()
         failure_epoch = cluster.get_status()["failure_epoch"]
         wait_until(lambda: f"\nminitx_failure_epoch {failure_epoch}\n" in fetch_url(
