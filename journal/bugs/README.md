@@ -81,7 +81,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [UNDO1](UNDO1.md) | the time of a rollback was quadratic in its depth |
 | [BX1](BX1.md) | a crash during a long undo lost early results up to 566 ms old |
 | [SX3](SX3.md) | the retirement of many commits delayed early results, and deposed the primary (SX4) |
-| [LX1](LX1.md) | a kill after a pause undoes early results that are as old as the pause (*open*) |
+| [LX1](LX1.md) | a kill after a pause undid early results that were as old as the pause |
 
 ## Storage
 
