@@ -352,6 +352,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [OY10](OY10.md) | `fs check --backup` failed on backups of 0.2.1 or earlier |
 | [OX3](OX3.md) | a replica of another backup kept running, and no command named the cause |
 | [OY7](OY7.md) | a salvage tears a durable update whose parts all survive (partly fixed) |
+| [OY8](OY8.md) | a node that 0.2.1 had forced never served after the upgrade |
 | [SALV1](SALV1.md) | a salvage can apply an update that its client saw aborted (*open*) |
 | [SALV2](SALV2.md) | two histories with equal LSNs had one salvage fingerprint |
 | [OX1](OX1.md) | a client from before a repeated restore stopped every node |

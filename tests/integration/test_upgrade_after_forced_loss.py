@@ -1,8 +1,9 @@
 """A loss that the operator has accepted under 0.2.1 must not stop the upgraded cluster."""
 
+import shutil
+
 import pytest
 from forced_loss_data import ARCHIVE
-from known_bugs import expect_known_bug
 from local_cluster import run_minitx, wait_until
 from released_data import describe_nodes
 from test_compatibility import address_lock, extract_cluster, load_expected_state  # noqa: F401
@@ -37,6 +38,17 @@ def test_cluster_serves_after_a_forced_recovery_without_loss(allocate_cluster, u
 def test_cluster_serves_after_an_accepted_loss(allocate_cluster, uses_backup):
     source = extract_cluster(ARCHIVE, "lagging", allocate_cluster())
     cluster = restore_backup(source, allocate_cluster()) if uses_backup else source
-    wait_kinds = start_and_list_wait_kinds(cluster)
-    with expect_known_bug("OY8"):
-        assert wait_kinds == ["none", "none"]
+    for _ in range(2):
+        assert start_and_list_wait_kinds(cluster) == ["none", "none"]
+        assert describe_nodes(cluster) == load_expected_state(source.directory)["nodes"]
+        cluster.stop()
+
+
+def test_cluster_serves_after_an_accepted_loss_and_a_new_backup(allocate_cluster):
+    source = extract_cluster(ARCHIVE, "lagging", allocate_cluster())
+    assert start_and_list_wait_kinds(source) == ["none", "none"]
+    shutil.rmtree(source.directory / "backup")
+    source.run("backup", "--output", source.directory / "backup")
+    cluster = restore_backup(source, allocate_cluster())
+    assert start_and_list_wait_kinds(cluster) == ["none", "none"]
+    assert describe_nodes(cluster) == load_expected_state(source.directory)["nodes"]

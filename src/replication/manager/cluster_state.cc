@@ -1,7 +1,5 @@
 #include "manager/cluster_state.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <span>
 
@@ -123,13 +121,13 @@ Status decode_column(const StateValues& values, const std::string& key, T Ballot
 
 // Versions up to 0.2.1 stored a hash chain in place of the digests.
 Status load_failure_log(std::span<const FailureEntry> entries, FailureLog& failure_log) {
-  uint64_t chain_hash = 0;
   for (const FailureEntry& entry : entries) {
-    const Bytes encoded = encode(entry.node_id, entry.ballot, entry.end_lsn, entry.primary_address);
-    chain_hash = XXH3_64bits_withSeed(encoded.data(), encoded.size(), chain_hash);
     MINITX_RETURN_IF_ERROR(failure_log.merge_entries(0, {&entry, 1}));
     const FailureEpoch epoch = failure_log.get_epoch();
-    if (entry.digest == failure_log.get_digest(epoch) || entry.digest == chain_hash) continue;
+    if (entry.digest == failure_log.get_digest(epoch) ||
+        entry.digest == failure_log.get_chain_hash()) {
+      continue;
+    }
     return make_error(StatusCode::kCorruption,
                       "manager state has a damaged failure entry: failure_epoch={}", epoch);
   }

@@ -3,7 +3,8 @@
 namespace minitx {
 
 bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn) {
-  return failure_log.get_accepted_ballot(node_id) > get_lsn_ballot(lsn);
+  return failure_log.get_accepted_ballot(node_id) > get_lsn_ballot(lsn) ||
+         failure_log.has_implied_acceptance(node_id, lsn);
 }
 
 bool has_unaccepted_reuse(const FailureLog& failure_log, NodeId node_id) {

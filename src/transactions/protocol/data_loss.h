@@ -20,7 +20,7 @@ struct DataLossClaim {
   MINITX_FIELDS(node_id, persisted_lsn, persistence_proof, term_id)
 };
 
-// Returns whether a stored loss acceptance covers the ballot of `lsn`, which voids that evidence.
+// Returns whether a stored or implied loss acceptance covers `lsn`, which voids that evidence.
 bool is_loss_accepted(const FailureLog& failure_log, NodeId node_id, Lsn lsn);
 
 // Returns whether two primaries of `node_id` have served in one ballot, and no loss acceptance

@@ -16,14 +16,22 @@ uint64_t compute_entry_hash(const FailureEntry& entry) {
   return XXH3_64bits(encoded.data(), encoded.size()) + entry.term_id;
 }
 
+// The markers of releases up to 0.2.1 had an end_lsn of 0.
+uint64_t compute_chain_hash(const FailureEntry& entry, uint64_t previous_hash) {
+  const Lsn end_lsn = entry.node_id == kMarkerNodeId ? 0 : entry.end_lsn;
+  const Bytes encoded = encode(entry.node_id, entry.ballot, end_lsn, entry.primary_address);
+  return XXH3_64bits_withSeed(encoded.data(), encoded.size(), previous_hash);
+}
+
 }  // namespace
 
 bool FailureEntry::read_fixed(Decoder& decoder) {
   const auto read_values = [&](auto&... values) { return (decoder.read_fixed(values) && ...); };
   term_id = 0;
   if (!read_values(node_id, ballot, end_lsn, primary_address, digest)) return false;
-  return (std::exchange(ballot, ballot & ~kTermIdFlag) & kTermIdFlag) == 0 ||
-         (read_values(term_id) && term_id != 0);
+  const Ballot flags = std::exchange(ballot, ballot & ~(kTermIdFlag | kImpliedAcceptanceFlag));
+  implies_acceptance = (flags & kImpliedAcceptanceFlag) != 0;
+  return (flags & kTermIdFlag) == 0 || (read_values(term_id) && term_id != 0);
 }
 
 FailureLogSummary FailureLog::create_summary() const {
@@ -67,7 +75,12 @@ const FailureEntry* FailureLog::find_entry(NodeId node_id, Ballot ballot) const 
 }
 
 bool FailureLog::is_lost(NodeId node_id, Lsn lsn) const {
-  return find_losing_ballot(node_id, lsn) != 0;
+  return find_losing_entry(node_id, lsn) != nullptr;
+}
+
+bool FailureLog::has_implied_acceptance(NodeId node_id, Lsn lsn) const {
+  const FailureEntry* entry = find_losing_entry(node_id, lsn);
+  return entry != nullptr && entry->implies_acceptance;
 }
 
 bool FailureLog::is_ambiguous(NodeId node_id, Lsn lsn) const {
@@ -93,12 +106,12 @@ Ballot FailureLog::get_reused_ballot(NodeId node_id) const {
 }
 
 bool FailureLog::requires_undo(NodeId node_id, Lsn lsn) const {
-  const Ballot losing_ballot = find_losing_ballot(node_id, lsn);
-  return losing_ballot != 0 && !is_ambiguous(node_id, lsn) &&
+  const FailureEntry* entry = find_losing_entry(node_id, lsn);
+  return entry != nullptr && !is_ambiguous(node_id, lsn) &&
          std::ranges::none_of(get_acceptances(node_id), [&](const Acceptance& acceptance) {
            return is_rule_enabled(SafetyRule::kKeptDependents) &&
                   acceptance.scope == AcceptanceScope::kDependencies &&
-                  acceptance.ballot > get_lsn_ballot(lsn) && acceptance.ballot <= losing_ballot;
+                  acceptance.ballot > get_lsn_ballot(lsn) && acceptance.ballot <= entry->ballot;
          });
 }
 
@@ -115,8 +128,8 @@ Ballot FailureLog::get_accepted_ballot(NodeId node_id, AcceptanceScope scope) co
   return ballot;
 }
 
-Ballot FailureLog::find_losing_ballot(NodeId node_id, Lsn lsn) const {
-  if (node_id >= entry_indexes_.size()) return 0;
+const FailureEntry* FailureLog::find_losing_entry(NodeId node_id, Lsn lsn) const {
+  if (node_id >= entry_indexes_.size()) return nullptr;
   // A takeover from an old disk can lose records that an earlier takeover has kept.
   const std::vector<uint32_t>& indexes = entry_indexes_[node_id];
   const auto takeover = std::partition_point(indexes.begin(), indexes.end(), [&](uint32_t index) {
@@ -124,7 +137,7 @@ Ballot FailureLog::find_losing_ballot(NodeId node_id, Lsn lsn) const {
   });
   const auto found = std::find_if(takeover, indexes.end(),
                                   [&](uint32_t index) { return lsn > entries_[index].end_lsn; });
-  return found == indexes.end() ? 0 : entries_[*found].ballot;
+  return found == indexes.end() ? nullptr : &entries_[*found];
 }
 
 void FailureLog::append_entry(FailureEntry entry) {
@@ -134,7 +147,11 @@ void FailureLog::append_entry(FailureEntry entry) {
   }
   const uint64_t entry_hash = compute_entry_hash(entry);
   entry_hashes_.insert(entry_hash);
-  entry.digest = get_digest(get_epoch()) + entry_hash;
+  const uint64_t digest = get_digest(get_epoch()) + entry_hash;
+  chain_hash_ = compute_chain_hash(entry, chain_hash_);
+  // The two hashes are equal for the first entry, which loses nothing.
+  entry.implies_acceptance |= entry.digest == chain_hash_ && entry.digest != digest;
+  entry.digest = digest;
   if (entry.node_id != kMarkerNodeId) {
     if (entry.node_id >= entry_indexes_.size()) entry_indexes_.resize(entry.node_id + 1);
     std::vector<uint32_t>& indexes = entry_indexes_[entry.node_id];

@@ -37,18 +37,23 @@ struct FailureEntry {
   uint64_t digest = 0;
   // PrimaryTerm::id of the primary, or 0 in an entry of a release up to 0.3.0.
   uint64_t term_id = 0;
-  MINITX_FIELDS(node_id, ballot, end_lsn, primary_address, digest, term_id)
+  // A release up to 0.2.1 wrote the entry. Those releases stored no loss acceptance, and served
+  // without the records that the entry loses. Not part of the entry's identity.
+  bool implies_acceptance = false;
+  MINITX_FIELDS(node_id, ballot, end_lsn, primary_address, digest, term_id, implies_acceptance)
 
   // Set in the encoded ballot if term_id is encoded, so that stored entries without it stay valid.
   static constexpr Ballot kTermIdFlag = Ballot{1} << 31;
+  static constexpr Ballot kImpliedAcceptanceFlag = Ballot{1} << 30;
 
   template <typename Sink>
   void write_fixed(Sink& sink) const {
     const auto write_values = [&](const auto&... values) {
       (codec::write_fixed(values, sink), ...);
     };
-    write_values(node_id, term_id == 0 ? ballot : ballot | kTermIdFlag, end_lsn, primary_address,
-                 digest);
+    const Ballot flags =
+        (term_id != 0 ? kTermIdFlag : 0) | (implies_acceptance ? kImpliedAcceptanceFlag : 0);
+    write_values(node_id, ballot | flags, end_lsn, primary_address, digest);
     if (term_id != 0) write_values(term_id);
   }
   [[nodiscard]] bool read_fixed(Decoder& decoder);
@@ -91,6 +96,8 @@ class FailureLog {
   uint64_t get_digest(FailureEpoch epoch) const {
     return epoch == 0 ? 0 : entries_[epoch - 1].digest;
   }
+  // Returns what releases up to 0.2.1 stored in place of get_digest(get_epoch()).
+  uint64_t get_chain_hash() const { return chain_hash_; }
   FailureLogSummary create_summary() const;
   // These functions return a number of leading entries that the other copy certainly has: the copy
   // that `summary` describes, or the one in which `entries` follow the first `start_epoch`.
@@ -108,6 +115,8 @@ class FailureLog {
   }
   // Returns whether any entry of a later ballot ends before `lsn`.
   bool is_lost(NodeId node_id, Lsn lsn) const;
+  // Returns whether the first such entry has implies_acceptance.
+  bool has_implied_acceptance(NodeId node_id, Lsn lsn) const;
   // Returns whether `lsn` may belong to one of two histories that did not know of each other. The
   // entries then do not tell whether the node keeps it.
   bool is_ambiguous(NodeId node_id, Lsn lsn) const;
@@ -143,10 +152,11 @@ class FailureLog {
   };
 
   std::span<const Acceptance> get_acceptances(NodeId node_id) const;
-  // Returns the lowest ballot above that of `lsn` whose entry ends before `lsn`, or 0.
-  Ballot find_losing_ballot(NodeId node_id, Lsn lsn) const;
+  // Returns the first entry of a ballot above that of `lsn` that ends before `lsn`, or nullptr.
+  const FailureEntry* find_losing_entry(NodeId node_id, Lsn lsn) const;
 
   std::vector<FailureEntry> entries_;
+  uint64_t chain_hash_ = 0;
   absl::flat_hash_set<uint64_t> entry_hashes_;
   // For each node, the indexes of its entries, in ballot order.
   std::vector<std::vector<uint32_t>> entry_indexes_;

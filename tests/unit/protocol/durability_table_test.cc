@@ -1,6 +1,7 @@
 #include "protocol/durability_table.h"
 
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
 #include "protocol/data_loss.h"
 #include "unit/loss_acceptance.h"
@@ -33,6 +34,30 @@ TEST(DurabilityTableTest, EarlierFailoverHidesNoLaterLoss) {
   EXPECT_FALSE(table.is_lost({{0, make_lsn(1, 20)}}));
   EXPECT_TRUE(table.is_lost({{0, make_lsn(1, 21)}}));
   EXPECT_FALSE(table.is_persisted({0, make_lsn(1, 21)}));
+}
+
+TEST(DurabilityTableTest, OnlyAnEntryWithAChainHashImpliesAnAcceptance) {
+  std::vector<FailureEntry> entries = {
+      {0, 1, 0}, {kMarkerNodeId, 0, 0}, {0, 2, make_lsn(1, 100)}, {0, 3, make_lsn(1, 50)}};
+  uint64_t chain_hash = 0;
+  for (FailureEntry& entry : entries) {
+    const Bytes encoded = encode(entry.node_id, entry.ballot, entry.end_lsn, entry.primary_address);
+    entry.digest = chain_hash = XXH3_64bits_withSeed(encoded.data(), encoded.size(), chain_hash);
+  }
+  DurabilityTable migrated;
+  migrated.append_failure_entries(entries);
+  EXPECT_TRUE(migrated.get_data_losses().empty());
+
+  // A snapshot has the digests of this release.
+  const std::span<const FailureEntry> stored = migrated.get_failure_log().get_entries_after(0);
+  DurabilityTable restarted;
+  restarted.append_failure_entries(
+      *decode<std::vector<FailureEntry>>(encode(std::vector(stored.begin(), stored.end()))));
+  EXPECT_TRUE(restarted.get_data_losses().empty());
+  EXPECT_TRUE(restarted.is_lost({{0, make_lsn(1, 51)}}));
+
+  restarted.append_failure_entries(std::vector<FailureEntry>{{0, 4, make_lsn(1, 20)}});
+  EXPECT_EQ(restarted.get_data_losses(), (std::map<NodeId, Lsn>{{0, make_lsn(1, 50)}}));
 }
 
 TEST(DurabilityTableTest, NewerLsnHidesNoLoss) {
