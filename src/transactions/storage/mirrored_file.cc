@@ -1,5 +1,7 @@
 #include "storage/mirrored_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -15,6 +17,9 @@ constexpr uint32_t kMirroredMagic = 0x4d58544d;  // "MTXM"
 // kSegmentNameSuffix. Version 4 excludes releases that ignore the address of a directory.
 constexpr uint32_t kFormatVersion = 5;
 constexpr uint32_t kMinFormatVersion = 1;
+// A power loss tears no write within one sector.
+constexpr size_t kSectorBytes = 512;
+constexpr size_t kMaxVerificationStepBytes = size_t{256} << 10;
 
 struct CopyHeader {
   uint64_t checksum = 0;  // The checksum of the rest of the header and the payload.
@@ -55,6 +60,29 @@ StatusOr<MirroredValue> read_copy(Disk& disk, const std::string& copy_name) {
   AlignedBuffer buffer;
   MINITX_RETURN_IF_ERROR(file->read_blocking(0, buffer.reset(round_up_to_block(file->get_size()))));
   return decode_copy(buffer.get_view());
+}
+
+// Reads `file` in steps of the size of `buffer`, since a copy can be very large. Blocks.
+bool is_copy_valid(File& file, std::span<char> buffer) {
+  if (!file.read_blocking(0, buffer).ok()) return false;
+  const ByteView step(buffer.data(), buffer.size());
+  const auto header = load_fixed<CopyHeader>(step);
+  if (header.magic != kMirroredMagic || header.payload_bytes > file.get_size()) return false;
+  const uint64_t size = sizeof(header) + header.payload_bytes;
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       XXH3_freeState);
+  if (XXH3_64bits_reset(state.get()) != XXH_OK) return false;
+  for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    if (offset > 0 && !file.read_blocking(offset, buffer).ok()) return false;
+    const ByteView data =
+        step.substr(0, size - offset).substr(offset == 0 ? sizeof(header.checksum) : 0);
+    XXH3_64bits_update(state.get(), data.data(), data.size());
+  }
+  return XXH3_64bits_digest(state.get()) == header.checksum;
+}
+
+bool exceeds_sector(size_t payload_bytes) {
+  return sizeof(CopyHeader) + payload_bytes > kSectorBytes;
 }
 
 }  // namespace
@@ -104,6 +132,7 @@ MirroredFile::MirroredFile(StorageContext& context, std::string name, const Mirr
     : disk_(context.disk),
       name_(std::move(name)),
       generation_(current.generation),
+      may_tear_(exceeds_sector(current.payload.size())),
       transfer_(context),
       queue_(context) {
   if (generation_ == 0) return;
@@ -132,11 +161,13 @@ bool MirroredFile::is_copy_removed(size_t index) const {
 }
 
 void MirroredFile::store(Bytes payload) {
+  may_tear_ |= exceeds_sector(payload.size());
   push_encode(++generation_, std::move(payload));
   push_writes();
 }
 
 void MirroredFile::store_encoded(size_t payload_bytes, absl::AnyInvocable<void(char*)> fill) {
+  may_tear_ |= exceeds_sector(payload_bytes);
   queue_.push([this, generation = ++generation_, payload_bytes,
                fill = std::move(fill)](DiskCallback callback) mutable {
     // The worker must not allocate the buffer: its own heap would keep the freed pages resident.
@@ -171,24 +202,47 @@ void MirroredFile::finish_copy(uint64_t generation, size_t payload_bytes) {
 }
 
 void MirroredFile::push_writes() {
-  push_write(0);
-  push_write(1);
+  const size_t first_index = is_copy_removed(1) && !is_copy_removed(0) ? 1 : 0;
+  if (first_index == 0 && may_tear_ && is_created_[1] && !is_copy_removed(0)) push_verification();
+  push_write(first_index);
+  push_write(1 - first_index);
   queue_.push_task([this] { buffer_.clear(kDiskBlockBytes); });
 }
 
 void MirroredFile::push_write(size_t copy_index) {
   const bool is_new = !std::exchange(is_created_[copy_index], true) || is_copy_removed(copy_index);
   if (is_new) queue_.push_create(get_copy_name(name_, copy_index), copies_[copy_index]);
-  queue_.push([this, copy_index](DiskCallback callback) {
-    File& file = *copies_[copy_index];
-    if (!is_large()) return file.write_and_sync(0, buffer_.get_view(), std::move(callback));
-    transfer_.write(file, 0, buffer_.get_view(), std::move(callback));
-  });
-  queue_.push([this, copy_index](DiskCallback callback) {
-    if (!is_large()) return callback({});
-    copies_[copy_index]->sync(make_sync_callback(std::move(callback)));
-  });
+  queue_.push(
+      [this, copy_index](DiskCallback callback) { write_copy(copy_index, std::move(callback)); });
   if (is_new) queue_.push_directory_sync();
+}
+
+void MirroredFile::push_verification() {
+  queue_.push([this](DiskCallback callback) {
+    const std::span<char> buffer = verification_buffer_.reset(std::clamp<uint64_t>(
+        round_up_to_block(copies_[1]->get_size()), kDiskBlockBytes, kMaxVerificationStepBytes));
+    copies_[1]->run_computation(
+        [file = copies_[1].get(), buffer] {
+          return is_copy_valid(*file, buffer) ? Status() : Status(StatusCode::kCorruption, "");
+        },
+        [this, callback = std::move(callback)](const Status& status) mutable {
+          verification_buffer_.clear(kDiskBlockBytes);
+          if (status.ok()) return callback({});
+          spdlog::warn("a damaged copy is rewritten first: directory={} file={}",
+                       disk_.get_directory(), get_copy_name(name_, 1));
+          write_copy(1, std::move(callback));
+        });
+  });
+}
+
+void MirroredFile::write_copy(size_t copy_index, DiskCallback callback) {
+  File& file = *copies_[copy_index];
+  if (!is_large()) return file.write_and_sync(0, buffer_.get_view(), std::move(callback));
+  transfer_.write(file, 0, buffer_.get_view(),
+                  [&file, callback = std::move(callback)](const Status& status) mutable {
+                    if (!status.ok()) return callback(status);
+                    file.sync(make_sync_callback(std::move(callback)));
+                  });
 }
 
 }  // namespace minitx

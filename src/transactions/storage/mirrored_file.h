@@ -1,7 +1,8 @@
 // A value that is replaced atomically, stored in the files <name>.0 and <name>.1.
 //
-// An update overwrites one copy and then the other. A crash tears at most one, damage to one is
-// harmless, and an update of equal size needs neither disk space nor a file system journal commit.
+// An update overwrites one copy and then the other, each only while the other is valid. A crash
+// tears at most one, damage to one is harmless, and an update of equal size needs neither disk
+// space nor a file system journal commit.
 #pragma once
 
 #include <array>
@@ -51,12 +52,18 @@ class MirroredFile {
   bool is_large() const { return buffer_.get_size() > transfer_.get_piece_bytes(); }
   void push_writes();
   void push_write(size_t copy_index);
+  // Writes copy 1 if it is invalid.
+  void push_verification();
+  void write_copy(size_t copy_index, DiskCallback callback);
 
   Disk& disk_;
   const std::string name_;
   uint64_t generation_;
   std::array<bool, 2> is_created_ = {};
+  // A value of this process has exceeded one sector, so a write may tear.
+  bool may_tear_ = false;
   AlignedBuffer buffer_;
+  AlignedBuffer verification_buffer_;
   PacedTransfer transfer_;
   std::array<std::unique_ptr<File>, 2> copies_;
   DiskQueue queue_;
