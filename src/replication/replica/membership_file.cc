@@ -71,10 +71,17 @@ void MembershipFile::store_membership(const Membership& membership, Task on_sync
   file_->wait_until_durable(std::move(on_synced));
 }
 
+void MembershipFile::rewrite_removed_copies(Task on_synced) {
+  if (!file_) return on_synced();
+  file_->wait_until_durable([this, on_synced = std::move(on_synced)]() mutable {
+    if (file_->has_removed_copy()) file_->store(payload_);
+    file_->wait_until_durable(std::move(on_synced));
+  });
+}
+
 void MembershipFile::schedule_file_check() {
   file_check_timer_.start_after(context_.options.scrub_interval, [this] {
-    if (file_->has_removed_copy()) file_->store(payload_);
-    file_->wait_until_durable([this] { schedule_file_check(); });
+    rewrite_removed_copies([this] { schedule_file_check(); });
   });
 }
 

@@ -42,10 +42,11 @@ class MembershipFile final : private FailureOnlyStorageHandler {
   // they are durable, possibly inside this call, or never if the process lacks a descriptor.
   // Precondition: the directory holds no foreign files, because they are renamed before an erasure.
   void store_membership(const Membership& membership, Task on_synced);
+  // Runs `on_synced` once both copies are durable, possibly inside this call.
+  void rewrite_removed_copies(Task on_synced);
 
  private:
   void handle_storage_failure(const Status& failure) override { on_failure_(failure); }
-  // Rewrites removed files.
   void schedule_file_check();
 
   const ClusterId cluster_id_;

@@ -140,13 +140,16 @@ void ReplicaCore::continue_exit() {
     if (copy_.get_log().get_synced_lsn() < copy_.get_log().get_last_lsn()) return;
     // The directory of a stopped replica shares no file with another.
     if (copy_.get_storage().get_journal_link().is_changing()) return;
-    // Memory may hold the only intact copy of what is being repaired.
+    // Memory may hold the only intact copy of what is removed or being repaired.
+    copy_.get_log().check_files();
     if (copy_.get_storage().is_repairing() && !copy_.is_damaged()) {
       return copy_.get_storage().expedite_repair();
     }
   }
   manager_.schedule_report();
-  stop_timer_.defer(std::exchange(on_stopped_, nullptr));
+  membership_file_.rewrite_removed_copies([this] {
+    if (on_stopped_) stop_timer_.defer(std::exchange(on_stopped_, nullptr));
+  });
 }
 
 const NodeConfig* ReplicaCore::find_node() const {

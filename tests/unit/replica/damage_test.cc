@@ -387,6 +387,30 @@ TEST_F(DamageTest, IdleReplicaRewritesEachRemovedFile) {
   }
 }
 
+TEST_F(DamageTest, GracefulStopRewritesEachRemovedFile) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  stop_gracefully(machine);
+  // No client uses the node meanwhile, since a write of the log also finds the removal.
+  for (const char* prefix : {"log-", "extents", "manifest", "metadata", "membership", ""}) {
+    start_machine(machine);
+    wait_until_healthy();
+    world_.run_for(3s);
+    for (const auto& [name, content] : machine.disk.take_snapshot()) {
+      ASSERT_TRUE(!name.starts_with(prefix) || machine.mount->remove_file(name).ok());
+    }
+    machine.mount->sync_directory([](const Status&) {});
+    world_.run_for(100ms);
+    stop_gracefully(machine);
+    machine.disk.lose_power(0);
+    expect_intact_directory(machine);
+    EXPECT_NE(machine.disk.find_file("membership.0"), nullptr);
+    ASSERT_FALSE(HasFailure()) << "prefix=" << prefix;
+  }
+  start_machine(machine);
+  EXPECT_EQ(read_counter(), 1);
+}
+
 TEST_F(DamageTest, TwoReplicasServeAlthoughTheLongerLogHasADamagedCheckpoint) {
   replica_options_.storage.scrub_interval = 1000s;
   // The copy outlasts every timeout of an election.
