@@ -321,11 +321,13 @@ void AttemptRunner::check_for_loss(Transaction& transaction) {
       transaction.stage == Stage::kVoting || transaction.stage == Stage::kResolving;
   if (!has_attempt) return;
   const DependencyVector& vector = transaction.tally.get_decision().vector;
-  if (!durability_.is_lost(vector) && !durability_.is_lost(transaction.session_vector)) return;
+  if (!may_be_lost(vector, durability_) && !may_be_lost(transaction.session_vector, durability_)) {
+    return;
+  }
   if (transaction.plan.is_update() && !requires_undo(vector, durability_) &&
       !requires_undo(transaction.session_vector, durability_)) {
     close_attempt(transaction, nullptr);
-    return fail_transaction(transaction, make_divergence_error(transaction));
+    return fail_transaction(transaction, make_divergence_error(transaction.id));
   }
   abort_attempt(transaction);
   retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"});
@@ -334,7 +336,7 @@ void AttemptRunner::check_for_loss(Transaction& transaction) {
 void AttemptRunner::handle_lost_result(Transaction& transaction) {
   if (transaction.plan.is_update() && transaction.result.committed &&
       !requires_undo(transaction.vector, durability_)) {
-    return fail_transaction(transaction, make_divergence_error(transaction));
+    return fail_transaction(transaction, make_divergence_error(transaction.id));
   }
   retry_transaction(transaction, {StatusCode::kAborted, "a crash lost the attempt"});
 }

@@ -5,6 +5,7 @@
 #include "base/durations.h"
 #include "base/errors.h"
 #include "base/sorted_keys.h"
+#include "coordinator/loss_checks.h"
 #include "coordinator/reservation_steps.h"
 #include "protocol/restore_marker.h"
 
@@ -378,8 +379,8 @@ void Coordinator::handle_outcomes() {
 void Coordinator::handle_outcome(Transaction& transaction) {
   if (!transaction.result.status.ok()) return finish_transaction(transaction);
   durability_.merge_vector(transaction.session_vector, transaction.vector);
-  durability_.prune_vector(transaction.vector);
-  if (!durability_.is_lost(transaction.vector)) {
+  if (!may_be_lost(transaction.vector, durability_)) {
+    durability_.prune_vector(transaction.vector);
     links_.watch_points(transaction.vector);
     if (may_acknowledge_early(transaction)) return finish_transaction(transaction);
   }
@@ -403,9 +404,9 @@ bool Coordinator::may_acknowledge_early(const Transaction& transaction) const {
 
 // Precondition: the transaction is not in durability_waiters_.
 void Coordinator::await_durability(Transaction& transaction) {
+  if (may_be_lost(transaction.vector, durability_)) return runner_.handle_lost_result(transaction);
   durability_.prune_vector(transaction.vector);
   if (transaction.vector.empty()) return finish_transaction(transaction);
-  if (durability_.is_lost(transaction.vector)) return runner_.handle_lost_result(transaction);
   transaction.stage = Stage::kAwaitingDurability;
   durability_waiters_.add_waiter(transaction.vector.front(), transaction.id);
 }
@@ -449,7 +450,10 @@ void Coordinator::deliver_result(Transaction& transaction, SessionState& session
 }
 
 void Coordinator::handle_persisted_lsn(NodeId node_id, Lsn lsn) {
-  if (!durability_.advance_persisted_lsn(node_id, lsn)) return;
+  if (durability_.get_failure_log().is_ambiguous(node_id, lsn) ||
+      !durability_.advance_persisted_lsn(node_id, lsn)) {
+    return;
+  }
   announcer_.handle_persisted_lsn(node_id, lsn);
   runner_.handle_persisted_lsn(node_id);
   while (const auto session_id = session_context_.point_waiters.pop_waiter(node_id, lsn)) {

@@ -37,11 +37,17 @@ bool requires_undo(const DependencyVector& vector, const DurabilityTable& durabi
   });
 }
 
-Status make_divergence_error(const Transaction& transaction) {
+bool may_be_lost(const DependencyVector& vector, const DurabilityTable& durability) {
+  return durability.is_lost(vector) || std::ranges::any_of(vector, [&](const Point& point) {
+           return durability.get_failure_log().is_ambiguous(point.node_id, point.lsn);
+         });
+}
+
+Status make_divergence_error(TransactionId transaction_id) {
   return make_error(StatusCode::kOutcomeUnknown,
                     "the minitransaction depends on a node that has served from two diverged sets "
                     "of data directories, and may stay committed on some nodes: transaction_id={}",
-                    transaction.id);
+                    transaction_id);
 }
 
 // A new primary does not have the read locks of the old one (S6).

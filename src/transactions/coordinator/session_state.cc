@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/safety_rules.h"
+#include "coordinator/loss_checks.h"
 #include "coordinator/transaction.h"
 
 namespace minitx {
@@ -157,7 +158,7 @@ void SessionState::remove_ambiguous_points(EarlyResult& result) {
   const Point* participant_point = nullptr;
   for (const Point& point : result.vector) {
     if (failure_log.requires_undo(point.node_id, point.lsn)) return;
-    if (!failure_log.is_lost(point.node_id, point.lsn)) {
+    if (!may_be_lost({point}, context_.durability)) {
       remaining_points.push_back(point);
     } else if (std::ranges::count(result.participant_ids, point.node_id) != 0) {
       participant_point = &point;
@@ -169,6 +170,15 @@ void SessionState::remove_ambiguous_points(EarlyResult& result) {
                                "result that no other node undoes: transaction_id={} node_id={}",
                                result.transaction_id, participant_point->node_id);
     next_execution_error_ = partial_loss_;
+    if (result.withheld != nullptr) {
+      TransactionResult& withheld = result.withheld->result;
+      withheld = {.status = make_divergence_error(result.transaction_id),
+                  .transaction_id = result.transaction_id,
+                  .attempt_count = withheld.attempt_count};
+      add_unknown_outcome(result.transaction_id);
+      set_outcome(withheld);
+      deliver_withheld_result(result);
+    }
   }
   result.vector = std::move(remaining_points);
 }
