@@ -73,7 +73,9 @@ def test_destruction_or_fork_during_a_call(start_cluster, name):
         run_scenario(cluster, name, pause_node)
 
 
-def test_update_of_an_idle_polled_client(start_cluster):
+@pytest.mark.parametrize("name", ["UpdateAfterARestartAndTheExpiryCommits",
+                                  "UpdateAfterARestartTheExpiryAndOnePollCommits"])
+def test_update_of_an_idle_polled_client(start_cluster, name):
     cluster = start_cluster(1, 1)
     cluster.add_settings('client_expiry = "2s"')
 
@@ -84,5 +86,4 @@ def test_update_of_an_idle_polled_client(start_cluster):
         wait_until(lambda: cluster.get_primary(0)["statistics"]["client_count"] == 0,
                    "the expiry of the client")
 
-    run_scenario(cluster, "IdleClientTest.UpdateAfterARestartAndTheExpiryCommits",
-                 restart_and_expire_client)
+    run_scenario(cluster, f"IdleClientTest.{name}", restart_and_expire_client)

@@ -49,6 +49,8 @@ void LoopDriver::flush() {
 }
 
 void LoopDriver::wait_for_flag(Lock& lock, const bool& flag, Duration timeout) try {
+  // This wait may end after one pass, which then counts as having read all input.
+  if (!has_background_thread()) read_pending_input();
   const TimePoint deadline =
       timeout == Duration::max() ? TimePoint::max() : loop_->read_clock() + timeout;
   do {
