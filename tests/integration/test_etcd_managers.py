@@ -240,6 +240,29 @@ def test_status_is_healthy_again_after_an_outage_of_etcd(cluster, etcd_members):
     cluster.wait_until_healthy()
 
 
+@pytest.mark.parametrize("serves_again", [False, True])
+def test_salvage_refuses_a_plan_that_etcd_has_outdated(
+    allocate_cluster, hosts, etcd_members, serves_again
+):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:1], "--replicas", 1,
+                             "--etcd", f"http://{hosts[0]}:7379")
+    directory = cluster.directory
+    cluster.run("write", 0, 0, "old", "--timeout", "60s")
+    cluster.stop()
+    cluster.run("salvage", "summarize", "--output", directory / "summary")
+    cluster.run("salvage", "plan", directory / "summary", "--output", directory / "plan")
+    if serves_again:
+        snapshot = shutil.copytree(directory / "data", directory / "snapshot")
+        cluster.start()
+        cluster.run("write", 0, 0, "new", "--timeout", "60s")
+        cluster.stop()
+        shutil.rmtree(directory / "data")
+        snapshot.rename(directory / "data")
+    for step in [("export", "--output", directory / "salvaged"), ("cutover",)]:
+        result = cluster.run("salvage", *step, "--plan", directory / "plan", check=not serves_again)
+        assert ("etcd has changed" in result.stderr) == serves_again == (result.returncode == 1)
+
+
 def delete_etcd_keys(address, prefix):
     first_key, range_end = (base64.b64encode(prefix.encode() + suffix) for suffix in (b"", b"\xff"))
     connection = http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)

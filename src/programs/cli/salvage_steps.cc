@@ -72,19 +72,40 @@ StatusOr<std::vector<SourceSummary>> summarize_sources(const SalvageSources& sou
                                progress.make_callbacks());
 }
 
+StatusOr<SourceSummary> summarize_etcd(const ClusterConfig& config) {
+  StatusOr<StateValues> values = load_etcd_values(config);
+  if (!values.ok()) {
+    return make_error(values.status().code(),
+                      "{}; plan with --without etcd if its data is destroyed",
+                      values.status().message());
+  }
+  return summarize_manager_state({.address = kEtcdName, .cluster_id = config.cluster_id},
+                                 *std::move(values));
+}
+
+// Only a manager's host is known to reach etcd, so the others check it only if none survives.
+Status check_etcd_unchanged(const SalvagePlan& plan, const SalvageSources& sources) {
+  const auto source = std::ranges::find(plan.sources, kEtcdName, &SourceReport::address);
+  const auto is_planned = [&](const ManagerConfig& manager) {
+    return std::ranges::count(plan.sources, manager.address, &SourceReport::address) > 0;
+  };
+  if (source == plan.sources.end() ||
+      (std::ranges::none_of(sources.processes, &ClusterProcess::is_manager) &&
+       std::ranges::any_of(sources.config.managers, is_planned))) {
+    return {};
+  }
+  MINITX_ASSIGN_OR_RETURN(const SourceSummary summary, summarize_etcd(sources.config));
+  if (summary.copy.fingerprint == source->fingerprint) return {};
+  return {StatusCode::kFailedPrecondition,
+          "the managers' state in etcd has changed since its summary; repeat the salvage from its "
+          "first step"};
+}
+
 StatusOr<SalvagePlan> make_plan(const SalvageSources& sources,
                                 std::vector<SourceSummary> summaries) {
   const ClusterConfig& config = sources.config;
   if (!config.etcd_endpoints.empty() && !sources.choices.destroyed_addresses.contains(kEtcdName)) {
-    StatusOr<StateValues> values = load_etcd_values(config);
-    if (!values.ok()) {
-      return make_error(values.status().code(), "{}; pass --without etcd if its data is destroyed",
-                        values.status().message());
-    }
-    MINITX_ASSIGN_OR_RETURN(
-        summaries.emplace_back(),
-        summarize_manager_state({.address = kEtcdName, .cluster_id = config.cluster_id},
-                                *std::move(values)));
+    MINITX_ASSIGN_OR_RETURN(summaries.emplace_back(), summarize_etcd(config));
   }
   MINITX_ASSIGN_OR_RETURN(SalvagePlan plan, plan_salvage(config, summaries, sources.choices));
   plan.time = sources.backup_time.value_or(
@@ -107,6 +128,7 @@ Status check_accepted(const SalvageOptions& options, const SalvagePlan& plan) {
 
 Status export_sources(const SalvagePlan& plan, const SalvageSources& sources,
                       const std::string& output_directory) {
+  MINITX_RETURN_IF_ERROR(check_etcd_unchanged(plan, sources));
   ProgressPrinter progress("exported", list_local_nodes(plan, sources.processes).size(), "node");
   return export_local_nodes(plan, sources.processes, output_directory, progress.make_callbacks());
 }
@@ -120,7 +142,8 @@ bool has_planned_copy(const SalvagePlan& plan, const ClusterProcess& process) {
 
 // The checks follow the tombstones, so no server can start between the two.
 Status cut_over(const SalvagePlan& plan, const std::string& cluster_file,
-                std::span<const ClusterProcess> processes) {
+                const SalvageSources& sources) {
+  const std::vector<ClusterProcess>& processes = sources.processes;
   Status first_error = write_cluster_tombstone(cluster_file, plan.cluster_id);
   const auto needs_cluster_tombstone = [&](const ClusterProcess& process) {
     return !process.is_manager() && !has_planned_copy(plan, process);
@@ -140,7 +163,8 @@ Status cut_over(const SalvagePlan& plan, const std::string& cluster_file,
   }
   MINITX_RETURN_IF_ERROR(first_error);
   MINITX_RETURN_IF_ERROR(check_stopped(processes));
-  return check_sources_unchanged(plan, processes);
+  MINITX_RETURN_IF_ERROR(check_sources_unchanged(plan, processes));
+  return check_etcd_unchanged(plan, sources);
 }
 
 StatusOr<SalvagePlan> plan_and_export(const SalvageOptions& options, const SalvageSources& sources,
@@ -217,7 +241,7 @@ Status run_cutover_step(const SalvageOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const SalvageSources sources, load_cluster_sources(options));
   MINITX_ASSIGN_OR_RETURN(const SalvagePlan plan,
                           load_plan(options.plan_path, sources.config.cluster_id));
-  MINITX_RETURN_IF_ERROR(cut_over(plan, options.cluster_file, sources.processes));
+  MINITX_RETURN_IF_ERROR(cut_over(plan, options.cluster_file, sources));
   fmt::print("wrote {}\n", format_count(sources.processes.size(), "tombstone"));
   return {};
 }
@@ -240,9 +264,8 @@ Status run_all_steps(const SalvageOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const SalvagePlan plan,
                           plan_and_export(options, sources, options.verifies_checkpoints));
   // A closed standard output must not leave a backup without tombstones.
-  const Status cutover_status = is_backup || options.is_dry_run
-                                    ? Status()
-                                    : cut_over(plan, options.cluster_file, sources.processes);
+  const Status cutover_status =
+      is_backup || options.is_dry_run ? Status() : cut_over(plan, options.cluster_file, sources);
   MINITX_RETURN_IF_ERROR(print_report(options, plan));
   MINITX_RETURN_IF_ERROR(cutover_status);
   if (options.is_dry_run || options.prints_json) return {};
