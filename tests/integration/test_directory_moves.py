@@ -45,6 +45,20 @@ def test_release_refuses_a_copy_while_its_source_exists(start_cluster):
     assert (copy / "membership.0").read_bytes() == (source / "membership.0").read_bytes()
 
 
+def test_release_refuses_a_copy_of_a_source_with_a_new_path(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.stop()
+    source = (cluster.directory / "node-0-0").rename(cluster.directory / "moved")
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("node-0-0", "moved"))
+    cluster.start()
+    cluster.run("write", 0, 0, "old")
+    cluster.stop()
+    copy = shutil.copytree(source, cluster.directory / "copy")
+    result = run_minitx("release", copy, "--to", f"{reserve_hosts(1)[0]}:7500", check=False)
+    assert result.returncode != 0 and "may be a copy" in result.stderr
+    assert (copy / "membership.0").read_bytes() == (source / "membership.0").read_bytes()
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace requires root")
 def test_release_on_another_host_needs_a_statement(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)

@@ -197,7 +197,8 @@ def test_only_replica_moves_with_its_files(start_cluster):
     cluster.stop("--node", 0)
     new_directory = (cluster.directory / "node-0-0").rename(cluster.directory / "moved")
     error = cluster.run(*replace_arguments, "--data-directory", new_directory, check=False).stderr
-    run_minitx("release", new_directory, "--to", error.split("--to ")[1].split("`")[0])
+    run_minitx("release", new_directory, "--to", error.split("--to ")[1].split("`")[0],
+               "--source-gone")
     cluster.run(*replace_arguments, "--data-directory", new_directory)
     assert cluster.run("read", 0, 0, 8, "--raw").stdout == "original"
 

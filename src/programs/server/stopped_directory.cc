@@ -40,11 +40,12 @@ Status check_source_directory(const std::string& directory) {
   if (source == replicas.end()) return {};
   MINITX_ASSIGN_OR_RETURN(const HostAndPort address, split_address(source->address));
   std::error_code error;
-  const bool has_other_source =
-      std::filesystem::exists(fmt::format("{}/{}.0", source->data_directory, kMetadataName),
-                              error) &&
-      !std::filesystem::equivalent(source->data_directory, directory, error);
-  if (is_local_host(address.host) && !has_other_source) return {};
+  // An empty source path proves nothing: its disk may be unmounted, or the replica may have served
+  // from another path since.
+  if (is_local_host(address.host) &&
+      std::filesystem::equivalent(source->data_directory, directory, error)) {
+    return {};
+  }
   return make_error(StatusCode::kFailedPrecondition,
                     "the directory may be a copy, whose source could still serve: directory={} "
                     "source_directory={} source_address={}. Release the source on its host. If "
