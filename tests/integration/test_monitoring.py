@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import select
+import shutil
 import socket
 import subprocess
 import threading
@@ -14,7 +15,7 @@ import urllib.request
 import minitx
 import pytest
 from counter_load import CounterLoad
-from local_cluster import MINITX, run_in_background, wait_until
+from local_cluster import MINITX, run_in_background, run_minitx, wait_until
 from loopback_hosts import reserve_hosts
 from mounts import requires_fuse
 from unsynced_updates import UnsyncedUpdates
@@ -186,6 +187,29 @@ def test_exporter_forgets_canceled_nodes(start_cluster):
     with run_in_background(MINITX, "exporter", "--cluster", cluster.directory, "--listen", address):
         wait_until(lambda: "1/2 nodes" in fetch_url(f"http://{address}/ready")[1], "the plan")
         cluster.run("add-nodes", "--cancel")
+        wait_until(lambda: fetch_url(f"http://{address}/ready")[0] == 200, "readiness")
+
+
+@pytest.mark.parametrize("change", ["cluster_id", "credentials"])
+def test_exporter_follows_a_new_cluster_id_and_new_credentials(allocate_cluster, tmp_path, change):
+    cluster, (host,) = allocate_cluster(), reserve_hosts(1)
+    address, data_root = f"{host}:9740", cluster.directory / "data"
+    for directory in [cluster.directory, tmp_path / "new"]:
+        run_minitx("init", "--dir", directory, "--data-root", data_root, "--hosts", host,
+                   "--nodes", 1, "--replicas", 1, "--tls")
+    cluster.start("--format")
+    with run_in_background(MINITX, "exporter", "--cluster", cluster.directory, "--listen", address):
+        wait_until(lambda: fetch_url(f"http://{address}/ready")[0] == 200, "the exporter")
+        cluster.stop()
+        wait_until(lambda: fetch_url(f"http://{address}/ready")[0] == 503, "the stop")
+        if change == "cluster_id":
+            shutil.rmtree(data_root)
+            shutil.copy(tmp_path / "new" / "cluster.toml", cluster.cluster_file)
+            cluster.start("--format")
+        else:
+            shutil.copytree(tmp_path / "new" / "credentials", cluster.directory / "credentials",
+                            dirs_exist_ok=True)
+            cluster.start()
         wait_until(lambda: fetch_url(f"http://{address}/ready")[0] == 200, "readiness")
 
 

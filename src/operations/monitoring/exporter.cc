@@ -50,12 +50,18 @@ class ReportCache {
   // Keeps the current processes while the file is unreadable, as during an edit.
   void reload_cluster_file() {
     StatusOr<ClusterConfig> config = load_cluster_config(cluster_file_);
-    if (!config.ok() || (list_manager_addresses(config->managers) ==
-                             list_manager_addresses(file_config_.managers) &&
-                         encode(config->nodes) == encode(file_config_.nodes))) {
-      return;
+    if (!config.ok()) return;
+    const auto encode_processes = [](const ClusterConfig& each) {
+      return encode(each.cluster_id, list_manager_addresses(each.managers), each.nodes);
+    };
+    ClusterConfig client_config = *config;
+    if (encode_processes(*config) == encode_processes(file_config_)) {
+      // A client reads its credentials once, and the servers may have new ones.
+      if (report_ == nullptr || report_->has_leader()) return;
+      client_config.managers = client_->get_config().managers;
+      client_config.nodes = client_->get_config().nodes;
     }
-    if (auto client = AdministrationClient::create(*config); client.ok()) {
+    if (auto client = AdministrationClient::create(std::move(client_config)); client.ok()) {
       client_ = *std::move(client);
       file_config_ = *std::move(config);
     }
