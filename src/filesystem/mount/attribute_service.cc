@@ -81,6 +81,7 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   if (!found.ok() && !Context::is_removal_race(found.error())) co_return found.error();
   const Observation observed = request.make_observation(
       found.ok() ? *found : make_freed_attributes(node->inode->attributes));
+  node->is_freed |= !found.ok();
   if (node->is_directory()) co_await moves_.correct_parent(request, node, observed.attributes);
   Task<fs::Attributes> correction = use == AttributeUse::kStat
                                         ? cache_.apply_attributes(node, observed)

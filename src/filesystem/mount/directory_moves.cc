@@ -42,7 +42,7 @@ Task<> DirectoryMoves::correct_parent(Request& request, NodePointer directory,
     }
     co_return make_old_parent_error(*directory);
   }
-  if (!parent || parent->get_inode_id().number != attributes.parent_number) {
+  if (!parent || parent->is_freed || parent->get_inode_id().number != attributes.parent_number) {
     co_await record_current_path(directory);
   }
   if (directory->former_names.empty()) co_return kDone;

@@ -1,5 +1,7 @@
 #include "mount/directory_service.h"
 
+#include <algorithm>
+
 namespace minitx::mount {
 namespace {
 
@@ -23,9 +25,11 @@ Task<> DirectoryService::read_directory(Request& request, HandleId handle_id, ui
   const fs::InodeId inode = listing->node->get_inode_id();
   const uint64_t cursor = std::max(offset, kDotEntryCount) - kDotEntryCount;
   co_await context_.requests.wait_for_abandoned_updates(inode.generation);
-  const bool has_cursor = offset != 0 && !listing->entries.empty() &&
-                          cursor >= listing->first_cursor &&
-                          cursor < listing->entries.back().next_cursor;
+  // An entry's next_cursor can be far behind it, so the page tells nothing of other cursors.
+  const bool has_cursor =
+      offset != 0 && !listing->entries.empty() && cursor < listing->entries.back().next_cursor &&
+      (cursor == listing->first_cursor ||
+       std::ranges::count(listing->entries, cursor, &fs::DirectoryEntry::next_cursor) > 0);
   // The kernel has requested the attributes for the open, so the first page needs no further read.
   fs::Attributes attributes = listing->node->inode->attributes;
   if (has_cursor) {

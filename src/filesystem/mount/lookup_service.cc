@@ -30,9 +30,10 @@ EntryReply LookupService::make_entry_reply(Node& node) const {
 Task<> LookupService::send_entry(Request& request, Name name, fs::Attributes attributes,
                                  std::string link_target) {
   if (request.has_reply()) co_return kDone;
-  const NodePointer node = co_await add_node(std::move(name), request.make_observation(attributes));
+  const NodePointer node = co_await add_node(name, request.make_observation(attributes));
   if (!link_target.empty()) node->inode->link_target = std::move(link_target);
   moves_.expect_retry(request, node);
+  if (!request.has_reply()) walks_.record_result(request.get_caller(), name, node);
   if (!request.send_reply(make_entry_reply(*node))) references_.drop_lookups(node, 1);
   co_return kDone;
 }
@@ -46,7 +47,7 @@ Task<> LookupService::reply_from_parent(std::shared_ptr<Request*> request, fs::I
       context_.nodes.find_node(name) == node &&
       (*request)->send_reply(EntryReply{node->id, {node->kernel.attributes}})) {
     ++node->lookup_count;
-    walks_.record_shared_node((*request)->get_caller(), node->id);
+    walks_.record_result((*request)->get_caller(), name, node);
     walks_.record_wait((*request)->get_caller(), (*request)->get_wait_duration());
   }
   co_return kDone;
@@ -64,8 +65,10 @@ Task<> LookupService::reply_from_cache(Request& request, fs::InodeId directory, 
   const auto inode = co_await context_.library.resolve_name(directory, name.name).capture();
   if (!inode.ok() || *inode != node->get_inode_id() || !is_cached()) co_return kDone;
   const Duration timeout = node->inode->cache_deadline - context_.clock.get_time();
-  if (request.send_reply(EntryReply{node->id, {node->kernel.attributes, timeout}}))
+  if (request.send_reply(EntryReply{node->id, {node->kernel.attributes, timeout}})) {
     ++node->lookup_count;
+    walks_.record_result(request.get_caller(), name, node);
+  }
   co_return kDone;
 }
 
@@ -84,7 +87,10 @@ Task<fs::Attributes> LookupService::find_inode(Request& request, fs::InodeId dir
     }
   }
   if (found.ok()) co_return *found;
-  if (found.error().number == ENOENT) context_.nodes.remove_name(name);
+  if (found.error().number == ENOENT) {
+    context_.nodes.remove_name(name);
+    walks_.record_result(request.get_caller(), name, nullptr);
+  }
   // ENOENT is right only if it is the directory that does not exist.
   if (found.error().number == ESTALE) {
     co_await context_.run_in_directory(context_.file_system.get_attributes(directory));
@@ -109,10 +115,11 @@ Task<std::string> LookupService::retain_inode(Name name, fs::InodeId inode) {
 Task<> LookupService::check_shared_node(Caller caller, Name name, fs::Attributes found) {
   NodeTable& nodes = context_.nodes;
   const NodePointer node = nodes.find_shared_node(found.inode);
+  const std::optional<Name> earlier_name =
+      node ? walks_.find_earlier_name(caller, *node) : std::nullopt;
   // The kernel itself repeats a rename that finds one directory in two parents.
-  if (!node || node->name == name || !nodes.has_name(*node) ||
-      !walks_.may_have_found(caller, *node) ||
-      (node->is_directory() ? node->name.parent_id != name.parent_id : found.link_count > 1)) {
+  if (!earlier_name || *earlier_name == name ||
+      (node->is_directory() ? earlier_name->parent_id != name.parent_id : found.link_count > 1)) {
     co_return kDone;
   }
   // A rename has the lock of the directory during both of its lookups.
@@ -121,7 +128,12 @@ Task<> LookupService::check_shared_node(Caller caller, Name name, fs::Attributes
   if (is_unlocked || node->lookup_count == 0) co_return kDone;
   // If `name` has a dentry, the kernel repeats only this lookup. Otherwise it repeats the system
   // call, and a rename then finds that its old name is gone.
-  nodes.remove_name(nodes.find_node(name) ? name : node->name);
+  if (nodes.find_node(name)) {
+    nodes.remove_name(name);
+  } else {
+    if (nodes.find_node(*earlier_name) == node) nodes.remove_name(*earlier_name);
+    if (caller.thread_id == kUnknownThreadId) node->anonymous_name.reset();
+  }
   co_return fs::make_errno(ESTALE, "another client has moved inode_number={} to name=\"{}\"",
                            found.inode.number, name.name);
 }
@@ -151,8 +163,6 @@ Task<> LookupService::look_up(Request& request, Name name) {
       co_await check_shared_node(caller, name, found);
       if (S_ISDIR(found.mode)) co_await moves_.prevent_cycle(request, parent, found.inode);
       co_await send_entry(request, std::move(name), found, *std::move(link_target));
-      const NodePointer node = context_.nodes.find_shared_node(found.inode);
-      if (node) walks_.record_shared_node(caller, node->id);
       co_return kDone;
     }
     if (link_target.error().number != ESTALE) co_return link_target.error();

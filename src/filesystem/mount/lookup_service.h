@@ -41,7 +41,8 @@ class LookupService {
   // The kernel drops the dentry of a failed lookup, which getcwd needs. So the lookup of a known
   // directory does not wait for that directory's node. `*request` is null once that wait has ended.
   Task<> reply_from_parent(std::shared_ptr<Request*> request, fs::InodeId directory, Name name);
-  // Fails with ESTALE if the node of `found` has another name, and both may belong to one rename.
+  // Fails with ESTALE if the caller may have found the node of `found` under another name of the
+  // same rename.
   Task<> check_shared_node(Caller caller, Name name, fs::Attributes found);
 
   Context& context_;

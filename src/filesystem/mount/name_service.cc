@@ -35,6 +35,16 @@ NameService::Entry NameService::make_entry(Name name) const {
   return {std::move(name), directory, std::move(node)};
 }
 
+fs::Result<NameService::Entry> NameService::take_found_entry(const Request& request, Name name) {
+  std::optional<NodePointer> node = walks_.take_found_node(request.get_caller(), name);
+  if (!node) {
+    return fs::make_errno(ESTALE, "another client has changed the inode of name=\"{}\"", name.name);
+  }
+  Entry entry = make_entry(std::move(name));
+  entry.node = *std::move(node);
+  return entry;
+}
+
 UpdateKeys NameService::make_update_keys(const Entry& entry, UpdateKeys keys) {
   keys.push_back(entry.directory.inode.generation);
   keys.push_back(make_entry_key(entry.directory.inode, entry.name.name));
@@ -60,6 +70,8 @@ fs::RemovalCheck NameService::make_removal_check(const Request& request, const E
 
 Task<fs::Attributes> NameService::run_creation(Request& request, const Entry& entry,
                                                Task<fs::Attributes> creation) {
+  // The caller has the directory's lock, so no removal depends on an earlier lookup.
+  walks_.take_found_node(request.get_caller(), entry.name);
   co_await context_.requests.begin_update(request, make_update_keys(entry));
   co_return co_await context_.run_in_directory(std::move(creation));
 }
@@ -183,7 +195,9 @@ Task<bool> NameService::run_removal(Request& request, fs::RemovalTask removal,
 }
 
 Task<> NameService::remove_name(Request& request, Name name, bool expects_directory) {
-  const Entry entry = make_entry(std::move(name));
+  const fs::Result<Entry> found = take_found_entry(request, std::move(name));
+  if (!found.ok()) co_return found.error();
+  const Entry& entry = *found;
   co_await context_.requests.begin_update(request, make_update_keys(entry));
   auto removal =
       context_.library.remove_name(entry.directory.inode, entry.name.name, expects_directory,
@@ -194,12 +208,16 @@ Task<> NameService::remove_name(Request& request, Name name, bool expects_direct
 
 Task<> NameService::move_name(Request& request, Name old_name, Name new_name, unsigned flags) {
   walks_.limit_timeout(request, PathWalks::kMinUpdateTimeout);
+  const fs::Result<Entry> found_source = take_found_entry(request, std::move(old_name));
+  const fs::Result<Entry> found_target = take_found_entry(request, std::move(new_name));
   walks_.finish_call(request.get_caller());
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return fs::make_errno(EINVAL, "unsupported flags={}", flags);
   }
-  const Entry source = make_entry(std::move(old_name));
-  const Entry target = make_entry(std::move(new_name));
+  if (!found_source.ok()) co_return found_source.error();
+  if (!found_target.ok()) co_return found_target.error();
+  const Entry& source = *found_source;
+  const Entry& target = *found_target;
   const UpdateKeys keys = make_update_keys(target, make_update_keys(source));
   co_await context_.requests.begin_update(request, keys);
   fs::RemovalCheck source_check = make_removal_check(request, source);
@@ -212,6 +230,7 @@ Task<> NameService::move_name(Request& request, Name old_name, Name new_name, un
   if (source.node) source.node->inode->cache_deadline = {};
   if (is_delivered && source.node && source.node->lookup_count > 0) {
     context_.nodes.set_name(*source.node, target.name);
+    source.node->anonymous_name.reset();
   }
   co_return kDone;
 }

@@ -38,6 +38,8 @@ class NameService {
   };
 
   Entry make_entry(Name name) const;
+  // For a removal or a rename. After ESTALE, the kernel repeats its lookups.
+  fs::Result<Entry> take_found_entry(const Request& request, Name name);
   static UpdateKeys make_update_keys(const Entry& entry, UpdateKeys keys = {});
   static fs::RemovalCheck make_removal_check(const Request& request, const Entry& entry);
   Task<fs::Attributes> run_creation(Request& request, const Entry& entry,

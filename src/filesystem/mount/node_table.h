@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -82,8 +83,10 @@ struct Node {
   uint64_t cached_data_version = 0;
   // The handle of FUSE_CREATE, until a request shows that its open has returned. Otherwise 0.
   HandleId creating_handle_id = 0;
-  // A lookup without a thread id has returned this shared node.
-  bool has_anonymous_lookup = false;
+  // The name under which a lookup without a thread id has last returned this shared node.
+  std::optional<Name> anonymous_name;
+  // The inode is freed, so another one can have its inode number.
+  bool is_freed = false;
   // The kernel's inode could not be corrected, so the next lookup of `name` returns a new node.
   bool is_retired = false;
 };

@@ -4,9 +4,10 @@
 // name before it waits for any lock and looks that name up. Only a rename then looks up two names.
 #pragma once
 
-#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <optional>
 
 #include "mount/context.h"
 
@@ -26,25 +27,56 @@ class PathWalks {
     if (caller.thread_id == kUnknownThreadId) return;
     Walk& walk = walks_[caller.thread_id];
     walk.check_time = walk.use_time = context_.clock.get_time();
-    walk.found_node_ids.clear();
+    for (LookupResult& result : walk.results) result.follows_check = false;
   }
 
-  // Call when a lookup returns a node that all names of its inode share.
-  void record_shared_node(const Caller& caller, FuseNodeId node_id) {
-    if (caller.thread_id == kUnknownThreadId) {
-      context_.nodes.get_node(node_id)->has_anonymous_lookup = true;
+  // Call at the reply to a lookup. `node` is null for ENOENT.
+  void record_result(const Caller& caller, const Name& name, const NodePointer& node) {
+    const Clock::Time now = context_.clock.get_time();
+    const FuseNodeId node_id = node ? node->id : 0;
+    if (caller.thread_id != kUnknownThreadId) {
+      Walk& walk = walks_[caller.thread_id];
+      walk.use_time = now;
+      if (walk.results[0].name != name) std::swap(walk.results[0], walk.results[1]);
+      walk.results[0] = {name, node_id, /*follows_check=*/true};
       return;
     }
-    Walk& walk = walks_[caller.thread_id];
-    walk.use_time = context_.clock.get_time();
-    if (!absl::c_linear_search(walk.found_node_ids, node_id))
-      walk.found_node_ids.push_back(node_id);
+    if (node && context_.nodes.find_shared_node(node->get_inode_id())) node->anonymous_name = name;
+    // In the other cases, no update depends on the node that the kernel has found.
+    const NodePointer parent = context_.nodes.find_node(name.parent_id);
+    if ((node && node->is_directory()) || anonymous_results_.contains(name) ||
+        (parent && (parent->kernel.attributes.mode & S_ISVTX) != 0)) {
+      AnonymousResult& result = anonymous_results_.try_emplace(name, node_id).first->second;
+      result.is_ambiguous |= result.node_id != node_id;
+      result.use_time = now;
+    }
   }
-  // Returns whether an earlier lookup of the caller's system call may have returned the node.
-  bool may_have_found(const Caller& caller, const Node& node) const {
-    if (caller.thread_id == kUnknownThreadId) return node.has_anonymous_lookup;
+  // Returns the name under which an earlier lookup of the caller's system call may have returned
+  // the shared `node`.
+  std::optional<Name> find_earlier_name(const Caller& caller, const Node& node) const {
+    if (caller.thread_id == kUnknownThreadId) return node.anonymous_name;
     const auto walk = walks_.find(caller.thread_id);
-    return walk != walks_.end() && absl::c_linear_search(walk->second.found_node_ids, node.id);
+    if (walk == walks_.end()) return std::nullopt;
+    for (const LookupResult& result : walk->second.results) {
+      if (result.follows_check && result.node_id == node.id) return result.name;
+    }
+    return std::nullopt;
+  }
+  // Returns the node, or null, to which the kernel applies the caller's removal or rename of
+  // `name`. The node table may have another, because the kernel revalidates a name for other
+  // callers without the lock of its directory. Returns std::nullopt if that node is unknown.
+  std::optional<NodePointer> take_found_node(const Caller& caller, const Name& name) {
+    const NodeTable& nodes = context_.nodes;
+    if (const auto walk = walks_.find(caller.thread_id); walk != walks_.end()) {
+      for (LookupResult& result : walk->second.results) {
+        if (result.name == name) return nodes.find_node(std::exchange(result, {}).node_id);
+      }
+    }
+    if (caller.thread_id != kUnknownThreadId) return nodes.find_node(name);
+    const auto entry = anonymous_results_.extract(name);
+    if (entry.empty()) return nodes.find_node(name);
+    if (entry.mapped().is_ambiguous) return std::nullopt;
+    return nodes.find_node(entry.mapped().node_id);
   }
 
   // Call at FUSE_LOOKUP. If the call has waited for a lock of the kernel, behind another call that
@@ -96,9 +128,11 @@ class PathWalks {
     const Clock::Time now = context_.clock.get_time();
     if (now - erasure_time_ < context_.options.timeout) return;
     erasure_time_ = now;
-    absl::erase_if(walks_, [&](const auto& entry) {
+    const auto is_expired = [&](const auto& entry) {
       return (now - entry.second.use_time) / 4 > context_.options.timeout;
-    });
+    };
+    absl::erase_if(walks_, is_expired);
+    absl::erase_if(anonymous_results_, is_expired);
   }
 
  private:
@@ -108,11 +142,28 @@ class PathWalks {
   // counts as that of the next call.
   static constexpr Duration kMaxCallRemainder = std::chrono::milliseconds(250);
 
+  struct LookupResult {
+    Name name;
+    FuseNodeId node_id = 0;
+    // No record_directory_check has followed the lookup.
+    bool follows_check = false;
+  };
+
+  // Of all lookups of one name without a thread id, since the last take_found_node.
+  struct AnonymousResult {
+    explicit AnonymousResult(FuseNodeId node_id) : node_id(node_id) {}
+
+    FuseNodeId node_id;
+    bool is_ambiguous = false;
+    Clock::Time use_time;
+  };
+
   struct Walk {
     Clock::Time use_time;
     // The time of record_directory_check, until the next lookup.
     std::optional<Clock::Time> check_time;
-    absl::InlinedVector<FuseNodeId, 2> found_node_ids;
+    // Of the last two names, the latest first.
+    std::array<LookupResult, 2> results;
     // The first lookup after that check, and whether one of another name has followed it directly.
     Name first_name;
     bool is_rename = false;
@@ -123,6 +174,7 @@ class PathWalks {
 
   Context& context_;
   absl::flat_hash_map<ThreadId, Walk> walks_;
+  absl::flat_hash_map<Name, AnonymousResult> anonymous_results_;
   Clock::Time erasure_time_;
 };
 

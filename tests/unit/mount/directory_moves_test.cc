@@ -24,6 +24,27 @@ TEST_F(DirectoryMovesTest, OnlyTheFirstRequestForAttributesLooksUpTheNewPath) {
   EXPECT_EQ(server_.context.nodes.get_nodes().size(), 1);
 }
 
+TEST_F(DirectoryMovesTest, ANewParentWithTheOldParentsNumberIsFoundAtTheRepetition) {
+  ASSERT_EQ(get_error_number(get_attributes(node_id_)), 0);
+  const FuseNodeId parent_id = server_.context.nodes.get_node(node_id_)->name.parent_id;
+  const fs::InodeId outer = run_task(fs_->lookup(root_, "outer")).inode;
+  run_task(fs_->rename(parent_, "moved", root_, "moved"));
+  run_task(fs_->remove_directory(outer, "parent"));
+  cluster_.run_until_idle();
+  // The node of a new directory is random.
+  fs::InodeId new_parent = create_directory(outer, "new");
+  for (int count = 0; new_parent.number != parent_.number; ++count) {
+    ASSERT_LT(count, 1000);
+    run_task(fs_->rename(outer, "new", outer, std::to_string(count)));
+    new_parent = create_directory(outer, "new");
+  }
+  run_task(fs_->rename(root_, "moved", new_parent, "moved"));
+  kernel_.take_event_names();
+  ASSERT_EQ(get_error_number(get_attributes(parent_id)), ESTALE);
+  EXPECT_EQ(get_error_number(get_attributes(node_id_)), 0);
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("look_up ./outer/new/moved"));
+}
+
 TEST_F(DirectoryMovesTest, ARenameOfTheDentryAvoidsTheNameOfAnotherNode) {
   create_directory(root_, "directory");
   look_up("directory");

@@ -36,6 +36,77 @@ TEST_F(LookupServiceTest, ADirectoryKeepsItsNodeButARacingRenameIsRepeated) {
   EXPECT_EQ(get_node_id("third"), node_id);
 }
 
+// Another process revalidates a name between the requests of a caller that holds the directory's
+// lock. The parameter is the thread id of that caller.
+class RevalidationTest : public MountFixture, public testing::WithParamInterface<ThreadId> {
+ protected:
+  RevalidationTest() {
+    caller_.thread_id = GetParam();
+    kernel_.has_inode_lock = true;
+  }
+
+  void revalidate_name(const std::string& name) {
+    if (GetParam() != kUnknownThreadId) caller_.thread_id = GetParam() + 1;
+    look_up(name);
+    caller_.thread_id = GetParam();
+  }
+  // Returns the node that the caller has found under "first", which another directory then has.
+  FuseNodeId rotate_directory() {
+    create_directory(root_, "first");
+    const FuseNodeId node_id = get_node_id("first");
+    run_task(fs_->rename(root_, "first", root_, "second"));
+    create_directory(root_, "first");
+    revalidate_name("first");
+    return node_id;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, RevalidationTest, testing::Values(kUnknownThreadId, 7));
+
+TEST_P(RevalidationTest, TheSecondOfTwoEqualRenamesDoesNotFindOneNodeTwice) {
+  create_directory(root_, "first");
+  look_up("first");
+  run_task(fs_->rename(root_, "first", root_, "second"));
+  revalidate_name("first");
+  EXPECT_EQ(get_error_number(look_up("second")), ESTALE);
+}
+
+TEST_P(RevalidationTest, RemovalSucceedsOnlyForTheDirectoryThatTheKernelMarks) {
+  rotate_directory();
+  const auto remove_directory = [&] {
+    return get_error_number(
+        run_call(server_.names, &NameService::remove_name, make_name("first"), true));
+  };
+  ASSERT_EQ(remove_directory(), ESTALE);
+  look_up("first");
+  EXPECT_EQ(remove_directory(), 0);
+  EXPECT_THAT(list_names(root_), testing::UnorderedElementsAre("file", "second"));
+}
+
+TEST_P(RevalidationTest, TheTableFollowsTheDentryThatTheKernelMoves) {
+  const FuseNodeId node_id = rotate_directory();
+  look_up("third");
+  const int error_number = get_error_number(
+      run_call(server_.names, &NameService::move_name, make_name("first"), make_name("third"), 0));
+  ASSERT_EQ(error_number, GetParam() == kUnknownThreadId ? ESTALE : 0);
+  EXPECT_EQ(server_.context.nodes.get_node(node_id)->name.name,
+            error_number == 0 ? "third" : "first");
+}
+
+TEST_P(RevalidationTest, TheStickyBitProtectsAFileThatOnlyAnotherProcessHasFound) {
+  caller_ = {1000, 1000, GetParam()};
+  run_task(fs_->set_attributes(root_, {.permissions = 01777}));
+  run_task(fs_->set_attributes(file_, {.user_id = 1000}));
+  get_attributes(kRootNodeId);
+  look_up("file");
+  run_task(fs_->unlink(root_, "file"));
+  create_file(root_, "file");
+  revalidate_name("file");
+  const Reply reply = run_call(server_.names, &NameService::remove_name, make_name("file"), false);
+  EXPECT_EQ(get_error_number(reply), ESTALE);
+  EXPECT_THAT(list_names(root_), ElementsAre("file"));
+}
+
 TEST_F(LookupServiceTest, AnUnlinkedFileIsFreedWhenTheKernelForgetsIt) {
   const FuseNodeId node_id = get_node_id();
   run_call(server_.names, &NameService::remove_name, make_name("file"), false);
