@@ -18,6 +18,12 @@ Suspected bugs, and whether a test reproduced them.
 | The first open of a file system of 0.2.1 adopts an application's data. | Reproduced | [TOOL2](bugs/TOOL2.md) |
 | A salvage zeroes a chunk that another replica has, calls an intact copy damaged, or tears a stored update. | Reproduced | [OY5](bugs/OY5.md), [OUT3](bugs/OUT3.md), [OY7](bugs/OY7.md) |
 | Directories that 0.3.0 restored from two backups start as one cluster. | Reproduced | [OP9](bugs/OP9.md) |
+| A power loss beside a bad copy of a mirrored file leaves no valid one. | Reproduced | [CZ1](bugs/CZ1.md) |
+| A graceful stop discards removed files. | Reproduced | [CZ2](bugs/CZ2.md) |
+| `release` accepts a copy if the stored path is outdated. | Reproduced | [OZ3](bugs/OZ3.md) |
+| `cutover` does not check etcd. | Reproduced | [KZ3](bugs/KZ3.md) |
+| A withheld early result is delivered as durable after a partial loss. | Reproduced | [CZ3](bugs/CZ3.md) |
+| `..` gives a lasting `ESTALE` after the reuse of an inode number. | Reproduced | [FZ3](bugs/FZ3.md) |
 | A kill during a migration loses data. | Refuted, as far as tried | 144 upgrades from five releases matched in every byte. |
 | Chains of backup, salvage, `enlarge`, `add-nodes` and `load` lose bytes. | Refuted, as far as tried | 69 generations matched in every byte. |
 | Damaged files, read errors, `resume` or `release` under load give a wrong answer. | Refuted, as far as tried | 1.66 million recorded minitransactions under 3,393 faults on 0.5.0 had no violation. |
@@ -35,14 +41,8 @@ Independent model-run tests also reported these from reading the code. They are 
 - After a restore of etcd, a replaced manager might lead again.
 - A mount might reply to a delayed create with a size from before another mount's write. Pauses, slow disks and partitions did not show it.
 - `register_large_update` ignores the cost of add and maximize items, which might break the 200 ms. Twelve crashes did not show it.
-- An update overwrites copy 0 of a mirrored file first, even if copy 1 is missing or damaged, so a power loss might leave no valid copy.
-- A graceful stop does not check for removed files, so an idle sole replica that stops within 5 s of a removal might discard the only copy.
 - Any copy that restarts for ever might keep extending a graceful stop.
-- `release` might accept a copy if the stored path is outdated or unmounted, or the address is a loopback one.
-- After a partial loss, a withheld early result might be delivered as durable.
 - A mount that is cut off only from the node of its record might open files with holds that are already abandoned.
-- `..` might give a lasting `ESTALE` if a directory's new parent reuses the old parent's inode number.
-- `cutover` does not check the managers' state in etcd.
 - A killed editor of root might leave a `cluster.toml.lock` that blocks the other users of a group-writable directory.
 - About 8 s after one host's disk froze, the links between the healthy hosts dropped and their nodes failed over, in 2 of 2 runs with the host journal. The cause is unknown.
 - On a disk of 4 MiB/s with updates of 300 KB, a power loss undid an early result that was 450 ms old, once on 0.5.0 and once since. The cause is unknown.

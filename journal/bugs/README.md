@@ -61,6 +61,8 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [BX5](BX5.md) | a client that closed during a read of a paused node left its locks on healthy nodes |
 | [CY3](CY3.md) | a client that was cut off from one node could not read durable bytes of another |
 | [KB30-idle](KB30-idle.md) | a new update of an idle client without a background thread stayed unknown for good |
+| [CZ3](CZ3.md) | after a reused ballot, a client called an update durable that no disk had ever had |
+| [KZ4](KZ4.md) | after `poll(0)`, an idle client's new update still stayed unknown for good |
 | [BX3](BX3.md) | after the graceful stop of a sole replica, bytes of other nodes were unreadable |
 
 ## Early results
@@ -169,6 +171,8 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [REV12](REV12.md) | the last bytes of a large write entered a follower's log as a batch |
 | [REV5](REV5.md) | a proxy confirmed a deposed primary's read for a dead follower |
 | [CY2](CY2.md) | a primary with an unreadable checkpoint never handed over |
+| [CZ1](CZ1.md) | a power loss destroyed a sole replica whose `manifest.1` was damaged or removed |
+| [CZ2](CZ2.md) | a graceful stop discarded the only copy of a removed file |
 
 ## Managers and membership
 
@@ -220,6 +224,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [TOOL12](TOOL12.md) | a new host ignored the cluster's base port |
 | [UNR1](UNR1.md) | a client refused the bytes of an enlarged node after the managers had lost their state |
 | [SX1](SX1.md) | after `release` on a copy, the old and the new host both served |
+| [OZ3](OZ3.md) | `release` accepted a copy once the source had another path |
 | [UP1](UP1.md) | `up` could return before the first election |
 | [LY3](LY3.md) | `status --check` passes with a broken link between two standby managers (*open*) |
 | [QY3](QY3.md) | a withdrawn replacement takes effect after a restart (*open*) |
@@ -353,6 +358,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [OX3](OX3.md) | a replica of another backup kept running, and no command named the cause |
 | [OY7](OY7.md) | a salvage tears a durable update whose parts all survive (partly fixed) |
 | [OY8](OY8.md) | a node that 0.2.1 had forced never served after the upgrade |
+| [KZ3](KZ3.md) | a salvage called its result lossless although etcd knew of later updates |
 | [SALV1](SALV1.md) | a salvage can apply an update that its client saw aborted (*open*) |
 | [SALV2](SALV2.md) | two histories with equal LSNs had one salvage fingerprint |
 | [OX1](OX1.md) | a client from before a repeated restore stopped every node |
@@ -414,6 +420,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [PD6](PD6.md) | a broken link between two followers was healthy |
 | [REP5](REP5.md) | the failed disk of an idle manager was healthy |
 | [PD2](PD2.md) | the exporter reported canceled nodes as down |
+| [OZ1](OZ1.md) | a running exporter called a restored cluster down for ever |
 | [PD11](PD11.md) | durable reads of several nodes were counted as early |
 | [PD1](PD1.md) | no alert fired for a manager that could not store its state |
 | [PD9](PD9.md) | the rollback alert was silent after an outage of over five minutes |
@@ -581,6 +588,10 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [PB2](PB2.md) | under an on-access scanner, an append deadlocked until `--timeout` |
 | [MX5](MX5.md) | after another mount's rename of a directory, `mkdir` of the new name gave `ESTALE` |
 | [MX7](MX7.md) | after another mount's rename of a working directory, `getcwd` gave `ENOENT` |
+| [FZ1](FZ1.md) | two mounts both succeeded with the same rename of a directory |
+| [FZ2](FZ2.md) | after a racing `rmdir`, a directory with files listed as empty |
+| [FZ3](FZ3.md) | `..` gave a lasting `ESTALE` if the new parent had the old parent's inode number |
+| [FZ4](FZ4.md) | `seekdir` returned the entry before its position again |
 | [MX10](MX10.md) | with `--cache-timeout`, `open` gave `ENOTDIR` below a directory that had replaced a file |
 | [MX6](MX6.md) | an ordinary user could write nothing to the file system that this user had created |
 | [MX8](MX8.md) | on a sole mount, the `ftruncate` after a failed `fallocate` gave `EINTR` |
