@@ -94,6 +94,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [recovery-verification](recovery-verification.md) | What the model, the simulator and the promise check found in the new recovery. |
 | | [mount-test](mount-test.md) | An independent test of the rebuilt mount. |
 | | [fuzzing-findings](fuzzing-findings.md) | Fuzzing by editing valid data, and the defects found. |
+| | [review-of-fault-tests](review-of-fault-tests.md) | Which changed or weakened tests were restored, and the scenarios with proxies. |
 | Measurement | [peer-benchmarks](peer-benchmarks.md) | Comparing with Valkey, etcd and ZooKeeper under equal load. |
 | | [floor-probe](floor-probe.md) | What the floor of a dense cluster does, and what it leaves out. |
 | | [populated-benchmark](populated-benchmark.md) | Exact checks for updates on any file of a full file system, and what cold clients cost. |
