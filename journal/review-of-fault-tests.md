@@ -41,7 +41,7 @@ Each added or tightened simulated test passed with 100 seeds, and each such test
 | The 200 ms are not measured from the crash | Open in the promise check. `early_result_age_test.cc` checks the bound, and the simulator fails without `speculation_limit`. |
 | The simulator draws only detectable disk faults | Open. It also shortens the poll's delay in 90% of its seeds. |
 | The promise check misses most rules | Open. The unit tests and the simulator check the rules by disabling them. |
-| The suite omits most aimed faults | Open. `enlarge_nodes` with one replica failed in 2 of 45 runs, so it stays out. In the failure that was kept, `enlarge` refused safely, because the replica without a free descriptor did not answer. The cause is not diagnosed. | |
+| The suite omits most aimed faults | Open. `enlarge_nodes` with one replica failed in 2 of 45 runs, so it stays out. In the failure that was kept, `enlarge` refused safely, because the replica without a free descriptor did not answer. The cause is not diagnosed. |
 | Goodput is not asserted | Stays on real processes, where it depends on the machine's load. `overload_test.cc` requires 90% of the peak in simulation. |
 | Fuzzers avoid large durations | Stays, only for holders of the cluster credential. The tolerated aborts are KB32. |
 | No mount ran as an ordinary user | Already fixed by `test_mount_ordinary_user.py`. Linux 6.1 is still untested. |
