@@ -64,6 +64,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [CZ3](CZ3.md) | after a reused ballot, a client called an update durable that no disk had ever had |
 | [KZ4](KZ4.md) | after `poll(0)`, an idle client's new update still stayed unknown for good |
 | [BX3](BX3.md) | after the graceful stop of a sole replica, bytes of other nodes were unreadable |
+| [KZ5](KZ5.md) | after the graceful stop of a replicated node, bytes of other nodes are unreadable (*open*) |
 
 ## Early results
 
@@ -116,6 +117,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [ST10](ST10.md) | replicas crashed under the documented `ulimit -v` |
 | [WIT3, WIT5](WIT3-WIT5.md) | a sole replica missed files that were moved, or removed during a repair |
 | [COPY1](COPY1.md) | a copy over one data directory destroyed a durable update of another node (*open* as COPY2) |
+| [COPY2](COPY2.md) | a copy from the last 5 s before a crash overwrites the shared host journal (*open*) |
 | [JY4](JY4.md) | an old copy of an idle follower still overwrote the shared journal |
 | [GX1](GX1.md) | a moved sole replica gave durable results before its copied files were synced |
 | [CY1](CY1.md) | a voter lost a durable update to one flipped bit in its journal's last frame |
@@ -359,6 +361,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [OY7](OY7.md) | a salvage tears a durable update whose parts all survive (partly fixed) |
 | [OY8](OY8.md) | a node that 0.2.1 had forced never served after the upgrade |
 | [KZ3](KZ3.md) | a salvage called its result lossless although etcd knew of later updates |
+| [OZ7](OZ7.md) | `cutover` could not succeed beside a read-only data disk |
 | [SALV1](SALV1.md) | a salvage can apply an update that its client saw aborted (*open*) |
 | [SALV2](SALV2.md) | two histories with equal LSNs had one salvage fingerprint |
 | [OX1](OX1.md) | a client from before a repeated restore stopped every node |

@@ -1,12 +1,14 @@
 """`minitx salvage` with sources that are unmounted, destroyed, damaged or from another backup."""
 
 import json
+import os
 import shutil
+import subprocess
 import time
 
 import pytest
 from known_bugs import expect_known_bug
-from local_cluster import run_minitx, wait_until
+from local_cluster import MINITX, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from salvaged_clusters import list_data_directories, list_incomplete_nodes, start_from_backup
 from test_salvage import damage_stored_text, read_bytes
@@ -18,6 +20,28 @@ def plan_salvage(cluster, *options):
     cluster.run("salvage", "summarize", "--output", summary_path)
     cluster.run("salvage", "plan", summary_path, "--output", plan_path, *options)
     return plan_path
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace requires root")
+def test_cutover_needs_one_writable_disk_of_two(allocate_cluster):
+    cluster = start_on_hosts(allocate_cluster(), reserve_hosts(1), "--replicas", 1)
+    cluster.stop()
+    plan_path = plan_salvage(cluster)
+
+    def cut_over(read_only_directory):
+        script = 'mount --bind -o ro "$0" "$0" && exec "$@"'
+        return subprocess.run(
+            ["unshare", "--mount", "sh", "-c", script, read_only_directory, MINITX, "salvage",
+             "cutover", "--cluster", cluster.cluster_file, "--plan", plan_path],
+            capture_output=True, text=True,
+        )
+
+    result = cut_over(cluster.directory)
+    assert result.returncode == 1 and "Read-only file system" in result.stderr
+    result = cut_over(cluster.directory / "data")
+    assert result.returncode == 0, result.stderr
+    result = cluster.run("node", "--node", 0, check=False)
+    assert result.returncode == 2 and "was salvaged" in result.stderr
 
 
 def test_cutover_fails_if_a_summarized_copy_is_missing(single_node):

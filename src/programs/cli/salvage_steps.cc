@@ -140,28 +140,29 @@ bool has_planned_copy(const SalvagePlan& plan, const ClusterProcess& process) {
   });
 }
 
+// Either tombstone stops a server, so one of the two disks may be read-only.
+Status write_tombstones(const SalvagePlan& plan, const std::string& cluster_file,
+                        std::span<const ClusterProcess> processes) {
+  const Status cluster_status = write_cluster_tombstone(cluster_file, plan.cluster_id);
+  Status first_error;
+  for (const ClusterProcess& process : processes) {
+    const Status status = write_tombstone(process);
+    if (!status.ok()) write_diagnostic("warning: " + escape_text(status.message()));
+    const bool has_own_tombstone =
+        status.ok() && (process.is_manager() || has_planned_copy(plan, process));
+    if (!has_own_tombstone && first_error.ok()) first_error = cluster_status;
+  }
+  if (first_error.ok() && !cluster_status.ok()) {
+    write_diagnostic("warning: " + escape_text(cluster_status.message()));
+  }
+  return first_error;
+}
+
 // The checks follow the tombstones, so no server can start between the two.
 Status cut_over(const SalvagePlan& plan, const std::string& cluster_file,
                 const SalvageSources& sources) {
   const std::vector<ClusterProcess>& processes = sources.processes;
-  Status first_error = write_cluster_tombstone(cluster_file, plan.cluster_id);
-  const auto needs_cluster_tombstone = [&](const ClusterProcess& process) {
-    return !process.is_manager() && !has_planned_copy(plan, process);
-  };
-  if (!first_error.ok() && std::ranges::none_of(processes, needs_cluster_tombstone)) {
-    write_diagnostic("warning: " + escape_text(std::exchange(first_error, {}).message()));
-  }
-  for (const ClusterProcess& process : processes) {
-    const Status status = write_tombstone(process);
-    if (status.ok()) continue;
-    if (std::ranges::count(plan.sources, process.address, &SourceReport::address) == 0) {
-      write_diagnostic("warning: a destroyed disk has no tombstone: " +
-                       escape_text(status.message()));
-    } else if (first_error.ok()) {
-      first_error = status;
-    }
-  }
-  MINITX_RETURN_IF_ERROR(first_error);
+  MINITX_RETURN_IF_ERROR(write_tombstones(plan, cluster_file, processes));
   MINITX_RETURN_IF_ERROR(check_stopped(processes));
   MINITX_RETURN_IF_ERROR(check_sources_unchanged(plan, processes));
   return check_etcd_unchanged(plan, sources);

@@ -1,4 +1,5 @@
 // What the outage of one node may cost the log, and the clients of other nodes.
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -27,6 +28,20 @@ TEST_F(OutageBoundsTest, RecordsDoNotRepeatEveryUnresolvedAttempt) {
   wait_until([&] { return coordinator_->get_transaction_count() == 0; });
   EXPECT_EQ(read_counter(), 1 + 2 * kUpdateCount);
   EXPECT_LT(get_log_bytes() - start_bytes, 2 * kUpdateCount * 256);
+}
+
+TEST_F(OutageBoundsTest, GracefulStopOfAllReplicasLeavesTheBytesOfOtherNodesReadable) {
+  start_cluster(3, 2);
+  const Minitransaction update = Minitransaction().add(0, 0, 1).add(1, 0, 1);
+  ASSERT_TRUE(execute(update).committed);
+  for (size_t index = 0; index < 3; ++index) {
+    get_replica(index).disk.get_options().sync_latency = {30ms, 30ms};
+  }
+  const TransactionResult result = execute(update, {Acknowledgment::kEarly});
+  ASSERT_TRUE(result.committed && !result.durable);
+  stop_gracefully({&get_replica(2), &get_replica(1), &get_replica(0)});
+  const TransactionResult read = execute(Minitransaction().read(1, 0, 8), {.timeout = 10s});
+  EXPECT_KNOWN_BUG("KZ5", EXPECT_TRUE(read.committed));
 }
 
 class SecondClientTest : public TestCluster {
