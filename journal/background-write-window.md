@@ -24,8 +24,8 @@ A writer now syncs after each *window* of bytes. The question was its size.
 | **Scale the previous window to 40 ms; start at 32 KiB after an idle second** | Kept. On a disk of 0.5 MiB/s that start still made 4 results overdue, so it is now as many blocks as the log syncs in 40 ms, up to 32 KiB. Three runs at 0.3 and 0.5 MiB/s then had none. |
 
 A disk with a latency above 40 ms would stay at 32 KiB, so three rules allow more. A window may have the size of the log's latest frame, if that
-was synced in time for an early result. After two slow log syncs no early result is unsynced, and a window may take four of them. And a
-checkpoint that blocks all updates has no limit once the log is synced.
+was synced in time for an early result. Beside slower frames it may have their bytes, scaled to 40 ms. And the time of a window of one block does not
+count. Longer windows for a node without early results [delayed those of other nodes](bugs/CZ4.md).
 
 ## Side effects
 

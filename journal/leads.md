@@ -45,6 +45,5 @@ Independent model-run tests also reported these from reading the code. They are 
 - A mount that is cut off only from the node of its record might open files with holds that are already abandoned.
 - A killed editor of root might leave a `cluster.toml.lock` that blocks the other users of a group-writable directory.
 - About 8 s after one host's disk froze, the links between the healthy hosts dropped and their nodes failed over, in 2 of 2 runs with the host journal. The cause is unknown.
-- On a disk of 4 MiB/s with updates of 300 KB, a power loss undid an early result that was 450 ms old, once on 0.5.0 and once since. The cause is unknown.
 - The checkpoints of several nodes on one disk might add their write windows up.
 - The rename of a journal's link might race with a copy of a running follower's directory.

@@ -14,28 +14,31 @@ class BackgroundAllowance {
  public:
   // A primary gives no early result while its syncs take longer.
   static constexpr Duration kSlowSyncLatency = 60ms;
+  // What a window may take beyond the disk's fixed latency.
+  static constexpr Duration kWindowTime = 40ms;
 
   void record_log_sync(uint64_t frame_bytes, Duration latency) {
     previous_latency_ = std::exchange(latency_, latency);
     frame_bytes_ = frame_bytes;
   }
 
-  // Returns how long a window may take. After two slow syncs no early result is unsynced, and a
-  // short window would spend all its time on the disk's fixed latency.
-  Duration get_window_time() const {
-    const Duration latency = std::min(latency_, previous_latency_);
-    return latency > kSlowSyncLatency ? kSlowWindowFactor * latency : kEarlyWindowTime;
+  // Returns the most that may count as the disk's fixed latency. A large frame shows only its own
+  // transfer, beside which other nodes on the disk can have early results.
+  Duration get_max_fixed_latency() const {
+    return frame_bytes_ > kMaxInitialBytes
+               ? kSlowSyncLatency
+               : std::max(kSlowSyncLatency, std::min(latency_, previous_latency_));
   }
   // Returns the size of a window that the log's latest sync has shown to take little time.
   uint64_t get_min_window_bytes() const {
-    const uint64_t scaled_bytes = kDiskBlockBytes * (get_window_time() / (latency_ + 1ns));
+    const uint64_t scaled_bytes = kDiskBlockBytes * (kWindowTime / (latency_ + 1ns));
     return std::max(std::clamp<uint64_t>(scaled_bytes, kDiskBlockBytes, kMaxInitialBytes),
-                    latency_ <= kSlowSyncLatency ? frame_bytes_ : 0);
+                    latency_ <= kSlowSyncLatency
+                        ? frame_bytes_
+                        : frame_bytes_ * (kWindowTime / 1us) / (latency_ / 1us));
   }
 
  private:
-  static constexpr Duration kEarlyWindowTime = 40ms;
-  static constexpr int kSlowWindowFactor = 4;
   static constexpr uint64_t kMaxInitialBytes = uint64_t{32} << 10;
 
   Duration latency_{};
@@ -51,7 +54,9 @@ class SyncWindow {
 
   // Returns a multiple of kDiskBlockBytes; 0 if the writer must sync first.
   uint64_t get_free_bytes(TimePoint now) const {
-    const Duration allowed_time = allowance_.get_window_time() + fixed_latency_;
+    // A long latency also varies more, which must not keep the window small.
+    const Duration allowed_time =
+        fixed_latency_ + std::max(BackgroundAllowance::kWindowTime, fixed_latency_ / 2);
     const double factor = std::min(kMaxGrowthFactor, allowed_time / (1.0 * last_duration_));
     auto scaled_bytes = static_cast<uint64_t>(
         now - last_end_time_ > kSampleLifetime ? 0 : factor * static_cast<double>(last_bytes_));
@@ -69,15 +74,16 @@ class SyncWindow {
   void record_sync(TimePoint end_time) {
     last_bytes_ = std::exchange(written_bytes_, 0);
     last_duration_ = std::max<Duration>(end_time - start_time_, 1ns);
-    fixed_latency_ = std::min(last_duration_,
-                              last_bytes_ <= kDiskBlockBytes ? kMaxFixedLatency : fixed_latency_);
+    // Only a window of one block can raise it, since a larger one also delays the log's syncs.
+    fixed_latency_ =
+        std::min(last_duration_, last_bytes_ <= kDiskBlockBytes ? allowance_.get_max_fixed_latency()
+                                                                : fixed_latency_);
     last_end_time_ = end_time;
   }
 
  private:
   static constexpr double kMaxGrowthFactor = 2;
   static constexpr Duration kSampleLifetime = 1s;
-  static constexpr Duration kMaxFixedLatency = BackgroundAllowance::kSlowSyncLatency;
 
   const BackgroundAllowance& allowance_;
   uint64_t written_bytes_ = 0;
