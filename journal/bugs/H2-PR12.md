@@ -17,4 +17,4 @@ abort, so slow prepares still commit. The timeout counts only sent bytes, and do
 will never come look the same.
 
 **Tests.** `ResolutionTest.LongArrivalTimeoutDelaysNoAttemptWithEveryVote`, `AttemptTimingTest`.
-`YoungerWaiterForcesAnAbortOnlyAfterTheArrivalTimeout` guards the slow prepares.
+`YoungerWaiterForcesAnAbortOnlyAfterTheArrivalTimeout` guards the slow prepares. `SilentCoordinatorWithAMissingPrepareBlocksAWaiterLittle` is expected to fail.

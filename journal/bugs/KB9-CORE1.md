@@ -21,4 +21,4 @@ when a primary stalls.
 **What remains.** The locks stay for up to half a second, about as long as in a failover: silence can be told from delay only by a timeout. An update that
 waits for a dependency waits 1 s longer. One relay was [not enough](VOTE1-VOTE2-VOTE3.md).
 
-**Test.** `PeerRelayTest`.
+**Test.** `PeerRelayTest`, of which `BrokenLinkDelaysTheResolutionLittle` is expected to fail.

@@ -27,7 +27,8 @@ A replica submits only while a reply waits for replication alone: an early resul
 | Durable, one client: p50, µs | 3 | 327, 339 | 375, 411 |
 
 Durable updates without conflicts never write the file; their differences are within the noise of the shared disk.
-The exit of a replica that has used AIO took 100 ms in place of 2 to 7 ms, since the kernel waits for RCU grace periods before it closes the sockets. The proxies report the exit without waiting for that.
+The exit of a replica that has used AIO took 100 ms in place of 2 to 7 ms, since the kernel waits for RCU grace periods before it closes the sockets. The proxies report the exit without waiting for that, so the next commit takes 9 ms. Without a proxy it takes 88 ms in place of 5 ms, also after only contended durable updates.
+A second process that shares the address space could take over that wait; it was not built.
 Where a sync blocks the writes of its file, as on FUSE, an early result waits for the previous sync of `log.tail`.
 
 **Tests.** `PausedReplicaTest`, `LogTailTest` and `test_paused_replicas.py`. On ext4 on a loop device, whose image was copied during the pause in place of a power loss, 4 of 6 trials undid a result before the fix, and 0 of 6 after it.

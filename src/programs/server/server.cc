@@ -17,6 +17,7 @@
 #include "runtime/directory_sync.h"
 #include "runtime/linux_disk.h"
 #include "runtime/signal_watcher.h"
+#include "server/address_space.h"
 #include "server/directory_ownership.h"
 #include "server/heap_trimmer.h"
 #include "server/process_lock.h"
@@ -53,6 +54,7 @@ class Server {
     raise_descriptor_limit();
     MINITX_ASSIGN_OR_RETURN(loop_, EventLoop::create());
     const HeapTrimmer heap_trimmer(*loop_);
+    if (!process_.is_manager()) apply_address_space_limit(config_.settings, replica_options_);
     MINITX_ASSIGN_OR_RETURN(signal_watcher_,
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
                                                   [this](int number) { handle_signal(number); }));
@@ -102,7 +104,7 @@ class Server {
   Status start_replica() {
     replica_ =
         std::make_unique<Replica>(config_, *process_.node_id, process_.address, getpid(), *loop_,
-                                  *network_, *disk_, get_replica_options(config_.settings));
+                                  *network_, *disk_, replica_options_);
     return replica_->start([this](Status error) { stop_loop(std::move(error)); });
   }
 
@@ -128,6 +130,7 @@ class Server {
 
   ClusterConfig config_;
   const ClusterProcess& process_;
+  ReplicaOptions replica_options_ = get_replica_options(config_.settings);
   bool is_stopping_ = false;
   Status exit_status_;
   // Released last: once it is free, so are the address and the directory.

@@ -14,12 +14,15 @@ namespace {
 // These bound values from the wire.
 constexpr Duration kMaxExtraTimeout = 3s;
 constexpr size_t kMaxReassembledBytes = 2 * kMaxMessageBytes;
+// Unused capacity counts toward `ulimit -v`.
+constexpr size_t kMaxFragmentGrowthBytes = size_t{32} << 20;
 
 // Grows by large steps, since each copies the earlier fragments. Unused capacity is not resident.
 void append_fragment(Bytes& fragments, ByteView data) {
   if (fragments.size() + data.size() > fragments.capacity()) {
     Bytes larger;
-    larger.reserve(8 * (fragments.size() + data.size()));
+    const size_t size = fragments.size() + data.size();
+    larger.reserve(size + std::min(7 * size, kMaxFragmentGrowthBytes));
     advise_huge_block(larger.data(), larger.capacity());
     larger += fragments;
     fragments.swap(larger);

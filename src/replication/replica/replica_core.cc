@@ -438,6 +438,8 @@ void ReplicaCore::step_down() {
 void ReplicaCore::update_image_location() {
   const NodeConfig* node = find_node();
   if (node == nullptr) return;
+  // A replay that repeats an enlargement would otherwise map both sizes.
+  copy_.get_storage().reserve_image(node->size_bytes);
   const auto replica = std::ranges::find(node->replicas, address_, &ReplicaConfig::address);
   const auto index = static_cast<size_t>(replica - node->replicas.begin());
   const size_t in_memory_count =

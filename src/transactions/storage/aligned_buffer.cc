@@ -26,7 +26,11 @@ std::span<char> AlignedBuffer::reset(size_t size) {
 // The aligned_alloc of glibc before 2.38 cannot reuse a freed buffer for one of the same size, so
 // the heap would keep growing. See journal/heap-fragmentation.md.
 void AlignedBuffer::reserve(size_t min_capacity) {
-  capacity_ = round_up_to_block(std::max(min_capacity, 2 * capacity_));
+  // Unused capacity counts toward `ulimit -v`.
+  constexpr size_t kMaxDoubledBytes = size_t{8} << 20;
+  const size_t growth_bytes = std::max(std::min(capacity_, kMaxDoubledBytes), capacity_ / 4);
+  capacity_ = round_up_to_block(std::max(min_capacity, capacity_ + growth_bytes));
+  if (size_ == 0) allocation_.reset();
   auto allocation = std::make_unique_for_overwrite<char[]>(capacity_ + kDiskBlockBytes);
   advise_huge_block(allocation.get(), capacity_);
   const auto address = reinterpret_cast<uintptr_t>(allocation.get());

@@ -1,6 +1,7 @@
 #include "storage/deferred_writes.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "storage/checksum.h"
@@ -56,11 +57,18 @@ void DeferredWrites::add_write(uint32_t chunk_index, uint32_t chunk_offset, Byte
   ChunkRuns& chunk = chunks_[chunk_index];
   Bytes& runs = chunk.uncopied;
   runs.append(reinterpret_cast<const char*>(&run), sizeof(run)).append(data);
-  if (runs.size() < 2 * chunk.merged_bytes + kMinMergeBytes) return;
-  AlignedBuffer merged;
-  merge_runs(runs, merged);
-  runs = merged.get_view();
-  chunk.merged_bytes = runs.size();
+  if (runs.size() >= 2 * chunk.merged_bytes + kMinMergeBytes) {
+    AlignedBuffer merged;
+    merge_runs(runs, merged);
+    runs = merged.get_view();
+    chunk.merged_bytes = runs.size();
+  }
+  update_allocated_bytes(chunk);
+}
+
+void DeferredWrites::update_allocated_bytes(ChunkRuns& chunk) {
+  const size_t byte_count = chunk.copied.capacity() + chunk.uncopied.capacity();
+  allocated_bytes_ += byte_count - std::exchange(chunk.allocated_bytes, byte_count);
 }
 
 uint64_t DeferredWrites::get_uncopied_bytes(uint32_t chunk_index) const {
@@ -76,13 +84,15 @@ void DeferredWrites::copy_runs(uint32_t chunk_index, AlignedBuffer& output) {
   const size_t start_size = output.get_size();
   merge_runs(runs, output);
   chunk.copied += output.get_view().substr(start_size);
+  update_allocated_bytes(chunk);
 }
 
 void DeferredWrites::drop_copied_runs(uint32_t chunk_index) {
   const auto chunk = chunks_.find(chunk_index);
   if (chunk == chunks_.end()) return;
   Bytes().swap(chunk->second.copied);
-  if (chunk->second.uncopied.empty()) chunks_.erase(chunk);
+  update_allocated_bytes(chunk->second);
+  if (chunk->second.uncopied.empty()) take_runs(chunk_index);
 }
 
 void DeferredWrites::visit_writes(uint32_t chunk_index,
@@ -96,6 +106,7 @@ void DeferredWrites::visit_writes(uint32_t chunk_index,
 Bytes DeferredWrites::take_runs(uint32_t chunk_index) {
   auto chunk = chunks_.extract(chunk_index);
   if (!chunk) return {};
+  allocated_bytes_ -= chunk.mapped().allocated_bytes;
   return std::move(chunk.mapped().copied) + std::move(chunk.mapped().uncopied);
 }
 

@@ -22,7 +22,12 @@ class DeferredWrites {
                     absl::FunctionRef<void(uint32_t chunk_offset, ByteView)> visitor) const;
   // Removes and returns the runs of a chunk, oldest first.
   Bytes take_runs(uint32_t chunk_index);
-  void clear() { chunks_.clear(); }
+  void clear() {
+    chunks_.clear();
+    allocated_bytes_ = 0;
+  }
+  // Returns the heap memory of all runs.
+  uint64_t get_allocated_bytes() const { return allocated_bytes_; }
 
  private:
   struct ChunkRuns {
@@ -30,9 +35,13 @@ class DeferredWrites {
     Bytes uncopied;
     // The size of `uncopied` after its latest merge.
     size_t merged_bytes = 0;
+    size_t allocated_bytes = 0;  // Its part of allocated_bytes_.
   };
 
+  void update_allocated_bytes(ChunkRuns& chunk);
+
   absl::flat_hash_map<uint32_t, ChunkRuns> chunks_;
+  uint64_t allocated_bytes_ = 0;
 };
 
 }  // namespace minitx

@@ -1,5 +1,9 @@
 #include "storage/image_loader.h"
 
+#include <algorithm>
+
+#include "base/errors.h"
+
 namespace minitx {
 
 ImageLoader::ImageLoader(StorageContext& context, const Manifest& manifest, MemoryImage& image,
@@ -20,6 +24,34 @@ ImageLoader::~ImageLoader() { context_.statistics.loading_chunk_count = 0; }
 void ImageLoader::request_chunk(uint32_t chunk_index) {
   ++context_.statistics.loading_chunk_count;
   requested_chunks_.push_back(chunk_index);
+  if (!is_blocking_) start_reads();
+}
+
+void ImageLoader::load_requested_chunks() {
+  while (requested_chunks_.size() > failed_chunk_count_) {
+    Slot& slot = slots_.front();
+    const auto request = requested_chunks_.begin() + static_cast<ptrdiff_t>(failed_chunk_count_);
+    slot.chunk_index = *request;
+    const std::span<const Extent> extents = manifest_.find_extents(slot.chunk_index);
+    slot.extents.assign(extents.begin(), extents.end());
+    std::span<char> buffer = slot.buffer.reset(sum_padded_sizes(extents));
+    const auto read_extent = [&](const Extent& extent) {
+      const std::span<char> part = buffer.first(extent.get_padded_size());
+      buffer = buffer.subspan(part.size());
+      return file_->read_blocking(extent.file_offset, part).ok();
+    };
+    if (!std::ranges::all_of(extents, read_extent) || !fill_chunk(slot, manifest_.chunk_bytes).ok()) {
+      ++failed_chunk_count_;
+      continue;
+    }
+    context_.statistics.checkpoint_read_bytes += slot.buffer.get_size();
+    requested_chunks_.erase(request);
+    record_load(slot.chunk_index);
+  }
+}
+
+void ImageLoader::end_blocking_loads() {
+  is_blocking_ = false;
   start_reads();
 }
 
@@ -100,27 +132,27 @@ void ImageLoader::finish_read(Slot& slot, const Status& status) {
   if (!status.ok()) return finish_load(slot, convert_read_error(status));
   context_.statistics.checkpoint_read_bytes += slot.buffer.get_size();
   file_->run_computation(
-      [this, &slot, chunk_bytes = manifest_.chunk_bytes] {
-        const ByteView contents = slot.buffer.get_view();
-        Status result = verify_extents(context_.disk, slot.extents, contents, chunk_bytes);
-        if (result.ok()) {
-          image_.fill_chunk(slot.chunk_index, slot.extents,
-                            get_base_extents(slot.extents, context_.options.step_bytes).size(),
-                            contents);
-        }
-        return result;
-      },
+      [this, &slot, chunk_bytes = manifest_.chunk_bytes] { return fill_chunk(slot, chunk_bytes); },
       [this, &slot](const Status& result) { finish_load(slot, result); });
   start_reads();
 }
 
+Status ImageLoader::fill_chunk(Slot& slot, uint64_t chunk_bytes) {
+  const ByteView contents = slot.buffer.get_view();
+  MINITX_RETURN_IF_ERROR(verify_extents(context_.disk, slot.extents, contents, chunk_bytes));
+  image_.fill_chunk(slot.chunk_index, slot.extents,
+                    get_base_extents(slot.extents, context_.options.step_bytes).size(), contents);
+  return {};
+}
+
+void ImageLoader::record_load(uint32_t chunk_index) {
+  image_.finish_load(chunk_index);
+  --context_.statistics.loading_chunk_count;
+  context_.statistics.unloaded_bytes -= sum_padded_sizes(manifest_.find_extents(chunk_index));
+}
+
 void ImageLoader::finish_load(Slot& slot, const Status& status) {
-  if (status.ok()) {
-    image_.finish_load(slot.chunk_index);
-    --context_.statistics.loading_chunk_count;
-    context_.statistics.unloaded_bytes -=
-        sum_padded_sizes(manifest_.find_extents(slot.chunk_index));
-  }
+  if (status.ok()) record_load(slot.chunk_index);
   slot.is_busy = false;
   start_reads();
   if (status.ok()) {

@@ -25,6 +25,11 @@ class ImageLoader {
   // Loads every chunk, beginning after background_load_delay.
   void start_background_load();
   void stop_background_load();
+  // Until end_blocking_loads, request_chunk only queues the chunk for load_requested_chunks.
+  void begin_blocking_loads() { is_blocking_ = true; }
+  // Blocks. A chunk that fails stays requested, so its asynchronous load reports the error.
+  void load_requested_chunks();
+  void end_blocking_loads();
 
  private:
   static constexpr size_t kSlotCount = 16;
@@ -45,6 +50,8 @@ class ImageLoader {
   void request_background_chunk();
   void start_read(Slot& slot, uint32_t chunk_index);
   void finish_read(Slot& slot, const Status& status);
+  Status fill_chunk(Slot& slot, uint64_t chunk_bytes);
+  void record_load(uint32_t chunk_index);
   void finish_load(Slot& slot, const Status& status);
 
   StorageContext& context_;
@@ -54,6 +61,8 @@ class ImageLoader {
   // The chunks that the background load has yet to visit, in descending order.
   std::vector<uint32_t> background_chunks_;
   size_t read_count_ = 0;
+  bool is_blocking_ = false;
+  size_t failed_chunk_count_ = 0;  // Of the blocking loads. They start requested_chunks_.
   std::array<Slot, kSlotCount> slots_;
   // For the first slot.
   PacedTransfer transfer_;

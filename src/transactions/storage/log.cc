@@ -270,7 +270,7 @@ void Log::finish_write() {
   context_.statistics.log_written_bytes += frame_bytes;
   ++context_.statistics.log_sync_count;
   remember_written_batches();
-  written_frame_.clear();
+  written_frame_.clear(context_.options.max_reused_frame_bytes);
   if (needs_idle_frame() && !idle_timer_.is_pending()) schedule_idle_frame();
   if (std::exchange(is_previous_file_removed_, false)) {
     const std::deque<LogSegment>& segments = index_.get_segments();

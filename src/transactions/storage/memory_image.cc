@@ -107,7 +107,7 @@ void MemoryImage::grow(uint64_t size) {
   const std::lock_guard lock(mapping_mutex_);
   size_ = size;
   chunks_.resize(((size - 1) >> chunk_shift_) + 1);
-  const uint64_t page_count = (chunks_.size() << chunk_shift_) / kPageBytes;
+  const uint64_t page_count = round_up_to_huge_page(std::max(size, reserved_size_)) / kPageBytes;
   bytes_.grow(page_count * kPageBytes);
   changed_lines_.grow(page_count * sizeof(uint64_t));
   delta_lines_.grow(page_count * sizeof(uint64_t));
@@ -197,7 +197,10 @@ void MemoryImage::write(uint64_t offset, ByteView data) {
     const ByteView part = data.substr(0, get_chunk_bytes() - chunk_offset);
     if (unloaded_count_ > 0 && chunks_[chunk_index].is_unloaded) {
       deferred_writes_.add_write(chunk_index, chunk_offset, part);
-      if (is_on_disk_ && !can_copy_deferred_writes(chunk_index)) load_range(offset, 1);
+      if (has_too_many_deferred_writes() ||
+          (is_on_disk_ && !can_copy_deferred_writes(chunk_index))) {
+        load_range(offset, 1);
+      }
     } else {
       std::memcpy(bytes_.get_data() + offset, part.data(), part.size());
     }
@@ -295,6 +298,7 @@ void MemoryImage::finish_load(uint32_t chunk_index) {
 bool MemoryImage::evict_chunk(uint32_t chunk_index) {
   const ChunkUsage usage = measure_chunk(chunk_index);
   if (usage.is_damaged || 2 * usage.changed_bytes > get_max_deferred_bytes()) return false;
+  if (usage.changed_bytes > 0 && has_too_many_deferred_writes()) return false;
   const uint64_t base = uint64_t{chunk_index} << chunk_shift_;
   for (uint32_t offset = 0; offset < get_chunk_bytes(); offset += kPageBytes) {
     visit_line_runs(get_changed_lines()[(base + offset) / kPageBytes], offset,

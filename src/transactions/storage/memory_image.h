@@ -60,6 +60,15 @@ class MemoryImage final : public Image {
   // pages.
   void set_on_disk(bool is_on_disk) { is_on_disk_ = is_on_disk; }
   bool is_on_disk() const { return is_on_disk_; }
+  // While the deferred writes occupy more than `max_bytes`, each write requests its chunk, and no
+  // chunk with changes is evicted.
+  void limit_deferred_writes(uint64_t max_bytes) { max_total_deferred_bytes_ = max_bytes; }
+  bool has_too_many_deferred_writes() const {
+    return deferred_writes_.get_allocated_bytes() > max_total_deferred_bytes_;
+  }
+  // Makes each later mapping fit an image of `size` bytes, so that a growth up to that size needs
+  // no second mapping. Lasts across reset.
+  void reserve_size(uint64_t size) { reserved_size_ = size; }
   // Makes the dense, unloaded chunks of `manifest` load into huge pages.
   void advise_huge_pages(const Manifest& manifest);
 
@@ -142,6 +151,8 @@ class MemoryImage final : public Image {
 
   LoadRequest request_load_;
   uint64_t size_ = 0;
+  uint64_t reserved_size_ = 0;
+  uint64_t max_total_deferred_bytes_ = UINT64_MAX;
   int chunk_shift_ = std::countr_zero(kHugePageBytes);
   bool is_on_disk_ = false;
   // Shared by fill_chunk, and exclusive while grow moves the mappings.

@@ -106,6 +106,7 @@ Storage::Storage(const StorageOptions& options, Disk& disk, Scheduler& scheduler
       image_([this](uint32_t chunk_index) {
         if (loader_ != nullptr) loader_->request_chunk(chunk_index);
       }) {
+  image_.limit_deferred_writes(options.max_deferred_write_bytes);
   context_.release_disk_space = [this] {
     if (log_ != nullptr) log_->release_obsolete_segments();
   };
@@ -420,7 +421,14 @@ Status Storage::reload(absl::FunctionRef<Status(ByteView)> restore_snapshot,
   log_->set_file_check([this] { return find_removed_file(); });
   schedule_file_check();
   if (get_checkpoint_lsn() != 0) MINITX_RETURN_IF_ERROR(restore_snapshot(manifest.snapshot));
-  MINITX_RETURN_IF_ERROR(log_->replay_records(get_checkpoint_lsn(), apply_record));
+  loader_->begin_blocking_loads();
+  const Status status = log_->replay_records(get_checkpoint_lsn(), [&](Lsn lsn, ByteView payload) {
+    Status result = apply_record(lsn, payload);
+    if (image_.has_too_many_deferred_writes()) loader_->load_requested_chunks();
+    return result;
+  });
+  loader_->end_blocking_loads();
+  MINITX_RETURN_IF_ERROR(status);
   // The delay of the background load starts now, and not at the start of this long event.
   context_.scheduler.read_clock();
   if (!image_.is_on_disk()) loader_->start_background_load();

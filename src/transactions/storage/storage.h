@@ -104,6 +104,8 @@ class Storage {
   // then become unloaded in any later event, so only Image::write is of use. Initially false. May
   // be called at any time.
   void set_image_on_disk(bool is_on_disk);
+  // See MemoryImage::reserve_size. May be called at any time.
+  void reserve_image(uint64_t size) { image_.reserve_size(size); }
   bool is_image_on_disk() const { return image_.is_on_disk(); }
   // kUnavailable: syncs or checkpoints lag, so updates should wait. kResourceExhausted: the disk is
   // full; writes are retried and nothing is lost.

@@ -7,19 +7,24 @@
 
 namespace minitx {
 
-// Every byte count is a positive multiple of kDiskBlockBytes.
+// Every finite byte count is a positive multiple of kDiskBlockBytes.
 struct StorageOptions {
   // New log segments grow with the log, from the minimum to the maximum size.
   uint64_t min_segment_bytes = uint64_t{256} << 10;
   uint64_t max_segment_bytes = uint64_t{16} << 20;
   // Updates wait while more log than this is unsynced.
   uint64_t max_unsynced_bytes = uint64_t{64} << 20;
+  // A larger frame buffer is freed after its write, although a new one costs page faults.
+  uint64_t max_reused_frame_bytes = UINT64_MAX;
   // Log before the checkpoint is kept up to this size or, if that is larger, the size of the
   // checkpoint.
   uint64_t max_retained_log_bytes = uint64_t{4} << 30;
 
   // The scan of the log keeps up to this much of it in memory, so that replay need not read it.
   uint64_t max_scan_cache_bytes = uint64_t{256} << 20;
+  // Beyond this much memory of the writes to unloaded chunks, each such write loads its chunk. A
+  // replay then waits for those loads.
+  uint64_t max_deferred_write_bytes = UINT64_MAX;
 
   // A checkpoint is due after a log volume between these bounds, which grows with the size of the
   // previous checkpoint. The upper bound determines the restart time.

@@ -1,6 +1,7 @@
 // The races of in-doubt resolution, one script each.
 #include <gtest/gtest.h>
 
+#include "unit/known_bugs.h"
 #include "unit/node/scripted_cluster.h"
 
 namespace minitx {
@@ -130,6 +131,16 @@ TEST_F(ResolutionTest, YoungerWaiterForcesAnAbortOnlyAfterTheArrivalTimeout) {
   EXPECT_EQ(cluster_.get_statistics(0).lock_count, 1);
   cluster_.run_for(3ms);
   expect_outcome(false);
+}
+
+TEST_F(ResolutionTest, SilentCoordinatorWithAMissingPrepareBlocksAWaiterLittle) {
+  // The limit that repeated aborts reach.
+  attempt_.prepare.arrival_timeout_us = 2s / 1us;
+  ASSERT_EQ(client_->deliver_prepare(attempt_, 0), Verdict::kYes);
+  ScriptedClient::Attempt waiter = other_client_.create_attempt(Minitransaction().read(0, 0, 1));
+  other_client_.deliver_prepare(waiter, 0);
+  cluster_.run_for(50ms);
+  EXPECT_KNOWN_BUG("H2", EXPECT_EQ(cluster_.get_statistics(0).lock_count, 0));
 }
 
 TEST_F(ResolutionTest, RevocationFreesLocksAtOnceButIsReportedOnlyWhenPersisted) {

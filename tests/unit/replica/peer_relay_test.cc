@@ -1,4 +1,5 @@
 // Resolution while the link between two primaries is broken.
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -45,6 +46,12 @@ TEST_P(PeerRelayTest, BrokenLinkKeepsNoLockOfADeadClient) {
   world_.run_for(100s);
   EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1).add(1, 0, 1)).committed);
   EXPECT_EQ(get_failure_epoch(), epoch);
+}
+
+TEST_P(PeerRelayTest, BrokenLinkDelaysTheResolutionLittle) {
+  leave_attempt_in_doubt();
+  world_.run_for(50ms);
+  EXPECT_KNOWN_BUG("KB9", EXPECT_EQ(count_locks(), 0));
 }
 
 TEST_P(PeerRelayTest, BrokenLinkBlocksNoUpdateOfAnEarlyResult) {

@@ -73,6 +73,60 @@ TEST(CheckpointRateTest, BlockingCheckpointDelaysOtherSyncsLittle) {
   EXPECT_LT(max_latency, 100ms);
 }
 
+// Each frame alone takes 75 ms, and also waits for the background writes.
+TEST(CheckpointRateTest, SlowFramesDoNotEnlargeTheWindow) {
+  SimulatedWorld world(1);
+  TestReplica replica(world, {});
+  ASSERT_THAT(replica.start(), IsOk());
+  replica.disk.get_options().cache_drain_time_per_kibibyte = 250us;
+  constexpr uint64_t kWriteBytes = 300 << 10;
+  Duration max_latency{};
+  for (uint64_t index = 0; index < 400; ++index) {
+    const WorldTime start_time = world.get_time();
+    replica.append_write(index % 100 * kWriteBytes, Bytes(kWriteBytes, 'x'));
+    replica.sync_log();
+    max_latency = std::max<Duration>(max_latency, world.get_time() - start_time);
+  }
+  EXPECT_LT(max_latency, 200ms) << "max_latency_ms=" << max_latency / 1ms;
+  EXPECT_GT(replica.storage->get_statistics().checkpoint_count, 0);
+}
+
+// An early result may wait for two syncs.
+TEST(CheckpointRateTest, SmallSyncsBesideACheckpointStayShort) {
+  SimulatedWorld world(1);
+  TestReplica replica(world, {});
+  ASSERT_THAT(replica.start(), IsOk());
+  replica.append_write(0, Bytes(8 << 20, 'x'));
+  replica.sync_log();
+  world.run_for(1s);
+  replica.disk.get_options().sync_latency = {42ms, 42ms};
+  replica.disk.get_options().cache_drain_time_per_kibibyte = 500us;
+  replica.sync_random_writes(2);
+  // The log then outruns the checkpoint, which therefore makes no pauses.
+  replica.begin_checkpoint();
+  for (int count = 0; count < 8; ++count) replica.storage->get_image().modify(0, 8 << 20);
+  Duration max_latency{};
+  while (replica.storage->is_checkpoint_running()) {
+    const WorldTime start_time = world.get_time();
+    replica.sync_random_writes(1);
+    max_latency = std::max<Duration>(max_latency, world.get_time() - start_time);
+  }
+  EXPECT_LT(max_latency, 100ms) << "max_latency_ms=" << max_latency / 1ms;
+}
+
+TEST(CheckpointRateTest, WindowGrowsOnADiskWithALongAndVaryingLatency) {
+  SimulatedWorld world(1);
+  TestReplica replica(world, {});
+  ASSERT_THAT(replica.start(), IsOk());
+  replica.disk.get_options().sync_latency = {200ms, 300ms};
+  replica.append_write(0, Bytes(4 << 20, 'x'));
+  replica.sync_log();
+  world.run_for(1s);
+  const WorldTime start_time = world.get_time();
+  replica.complete_checkpoint();
+  EXPECT_LT(world.get_time() - start_time, 100 * 300ms);
+}
+
 TEST(DeferredWritesTest, OverwritesDoNotAccumulate) {
   DeferredWrites writes;
   Bytes expected(8192, '\0');
@@ -87,6 +141,28 @@ TEST(DeferredWritesTest, OverwritesDoNotAccumulate) {
     actual.replace(offset, data.size(), data);
   });
   EXPECT_TRUE(actual == expected);
+}
+
+TEST(DeferredWritesTest, ReplayLoadsChunksBeyondTheLimit) {
+  for (const bool is_on_disk : {false, true}) {
+    SimulatedWorld world(1);
+    StorageOptions options = make_tiny_options();
+    options.max_deferred_write_bytes = 2 * kDiskBlockBytes;
+    TestReplica replica(world, options);
+    ASSERT_THAT(replica.start(), IsOk());
+    replica.runs_checkpoints = false;
+    replica.append_write(0, Bytes(kTestImageBytes, 'x'));
+    replica.complete_checkpoint();
+    replica.sync_random_writes(300);
+    replica.kill();
+    ASSERT_THAT(replica.start(), IsOk());
+    const StorageStatistics statistics = replica.storage->get_statistics();
+    EXPECT_LT(statistics.unloaded_bytes, statistics.checkpoint_stored_bytes / 2);
+    replica.storage->set_image_on_disk(is_on_disk);
+    replica.runs_checkpoints = true;
+    replica.sync_random_writes(300);
+    replica.check_contents();
+  }
 }
 
 TEST_F(ResourceBoundTest, ImageOnDiskFreesAChunkOfZeros) {
