@@ -59,6 +59,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [DX8](DX8.md) | an update with many items that did not commit left its pages resident |
 | [DX9](DX9.md) | scattered reads of an empty node left up to 2 GiB of page tables |
 | [BX5](BX5.md) | a client that closed during a read of a paused node left its locks on healthy nodes |
+| [KZ6](KZ6.md) | a client that closes with unsent output leaves its locks on healthy nodes (*open*) |
 | [CY3](CY3.md) | a client that was cut off from one node could not read durable bytes of another |
 | [KB30-idle](KB30-idle.md) | a new update of an idle client without a background thread stayed unknown for good |
 | [CZ3](CZ3.md) | after a reused ballot, a client called an update durable that no disk had ever had |
@@ -84,6 +85,8 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [UNDO1](UNDO1.md) | the time of a rollback was quadratic in its depth |
 | [BX1](BX1.md) | a crash during a long undo lost early results up to 566 ms old |
 | [SX3](SX3.md) | the retirement of many commits delayed early results, and deposed the primary (SX4) |
+| [CZ4](CZ4.md) | one node's background writes let a power loss undo old early results of another |
+| [CZ6](CZ6.md) | a node's own checkpoint kept its early result unsynced beyond 200 ms |
 | [LX1](LX1.md) | a kill after a pause undid early results that were as old as the pause |
 
 ## Storage
@@ -127,7 +130,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [REV9](REV9.md) | a follower exited if the seal of its journal found no space |
 | [DX2](DX2.md) | with syncs of 21 to 60 ms, a checkpoint wrote one block per sync |
 | [DX5](DX5.md) | under sparse writes, a follower on disk held its whole image in memory |
-| [DX6, DX10, DX12](DX6-DX10-DX12.md) | a replica needs more address space than documented (*open*) |
+| [DX6, DX10, DX12](DX6-DX10-DX12.md) | a replica needed more address space than documented (*partly open*) |
 | [JX1, JX2](JX1-JX2.md) | the host journal stays unused on one host (*open*) |
 | [CY4](CY4.md) | removed `membership.*` files were not rewritten |
 | [LY1](LY1.md) | a blocking checkpoint let a power loss undo old early results of another node |
