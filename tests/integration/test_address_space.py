@@ -55,7 +55,7 @@ def run_large_updates(start_cluster, replica_count, is_masked):
             update.write(0, index * len(data), data)
         with contextlib.suppress(minitx.Error), minitx.connect(cluster.cluster_file) as client:
             session = client.create_session()
-            for _ in range(1 if is_masked else 6):
+            for _ in range(2 if is_masked else 6):
                 commits.append(session.execute(update, timeout=60))
 
     with ThreadPoolExecutor(8) as executor:

@@ -82,7 +82,7 @@ def test_close_with_unsent_output_keeps_no_lock(start_cluster):
 
     with contextlib.ExitStack() as stack:
         run_scenario(cluster, "ClosingClientTest.ClosesDuringLargeUpdatesOfAPausedNode", pause_node)
-        items = [f"write 0 {index * 200_000} y" for index in range(1, 41)]
+        items = [f"write 0 {index * 200_000} y" for index in range(1, 201)]
         result = cluster.run("exec", *items, "--timeout", "4s", check=False)
     with expect_known_bug("KZ6", is_race=True):
         assert result.returncode == 0, result.stderr

@@ -12,7 +12,7 @@ TEST(ClosingClientTest, ClosesDuringLargeUpdatesOfAPausedNode) {
       session->execute(Minitransaction().add(0, 0, 1).add(1, 0, 1), {.timeout = kTimeout}).committed);
   request_fault("pause_node");
   const Bytes data(kWriteBytes, 'x');
-  for (uint64_t offset = kWriteBytes; offset <= 40 * kWriteBytes; offset += kWriteBytes) {
+  for (uint64_t offset = kWriteBytes; offset <= 200 * kWriteBytes; offset += kWriteBytes) {
     session->execute_async(Minitransaction().write(0, offset, data).write(1, offset, data),
                            {.timeout = kTimeout}, [](const TransactionResult&) {});
   }

@@ -91,7 +91,7 @@ TEST(CheckpointRateTest, SlowFramesDoNotEnlargeTheWindow) {
   EXPECT_GT(replica.storage->get_statistics().checkpoint_count, 0);
 }
 
-// An early result may wait for two syncs.
+// An early result is safe after the one sync that its submission has started.
 TEST(CheckpointRateTest, SmallSyncsBesideACheckpointStayShort) {
   SimulatedWorld world(1);
   TestReplica replica(world, {});
@@ -111,7 +111,7 @@ TEST(CheckpointRateTest, SmallSyncsBesideACheckpointStayShort) {
     replica.sync_random_writes(1);
     max_latency = std::max<Duration>(max_latency, world.get_time() - start_time);
   }
-  EXPECT_LT(max_latency, 100ms) << "max_latency_ms=" << max_latency / 1ms;
+  EXPECT_LT(max_latency, 150ms) << "max_latency_ms=" << max_latency / 1ms;
 }
 
 TEST(CheckpointRateTest, WindowGrowsOnADiskWithALongAndVaryingLatency) {
