@@ -44,7 +44,8 @@ void apply_address_space_limit(Settings& settings, ReplicaOptions& options) {
   pthread_attr_destroy(&attributes);
   // A second arena reserves 64 MiB.
   mallopt(M_ARENA_MAX, 1);
-  settings.max_buffer_bytes = std::min(settings.max_buffer_bytes.value_or(UINT64_MAX), kMaxBufferBytes);
+  settings.max_buffer_bytes =
+      std::min(settings.max_buffer_bytes.value_or(UINT64_MAX), kMaxBufferBytes);
   settings.max_queued_request_bytes =
       std::min(settings.max_queued_request_bytes, kMaxQueuedRequestBytes);
   options.max_unpersisted_bytes = options.storage.max_unsynced_bytes = kMaxUnsyncedBytes;

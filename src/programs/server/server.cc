@@ -102,9 +102,8 @@ class Server {
   }
 
   Status start_replica() {
-    replica_ =
-        std::make_unique<Replica>(config_, *process_.node_id, process_.address, getpid(), *loop_,
-                                  *network_, *disk_, replica_options_);
+    replica_ = std::make_unique<Replica>(config_, *process_.node_id, process_.address, getpid(),
+                                         *loop_, *network_, *disk_, replica_options_);
     return replica_->start([this](Status error) { stop_loop(std::move(error)); });
   }
 

@@ -40,7 +40,8 @@ void ImageLoader::load_requested_chunks() {
       buffer = buffer.subspan(part.size());
       return file_->read_blocking(extent.file_offset, part).ok();
     };
-    if (!std::ranges::all_of(extents, read_extent) || !fill_chunk(slot, manifest_.chunk_bytes).ok()) {
+    if (!std::ranges::all_of(extents, read_extent) ||
+        !fill_chunk(slot, manifest_.chunk_bytes).ok()) {
       ++failed_chunk_count_;
       continue;
     }

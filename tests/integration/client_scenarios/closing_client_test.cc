@@ -8,8 +8,8 @@ TEST(ClosingClientTest, ClosesDuringLargeUpdatesOfAPausedNode) {
   constexpr uint64_t kWriteBytes = 200'000;
   const std::unique_ptr<Client> client = connect_client(/*use_background_thread=*/false);
   const auto session = client->create_session();
-  ASSERT_TRUE(
-      session->execute(Minitransaction().add(0, 0, 1).add(1, 0, 1), {.timeout = kTimeout}).committed);
+  ASSERT_TRUE(session->execute(Minitransaction().add(0, 0, 1).add(1, 0, 1), {.timeout = kTimeout})
+                  .committed);
   request_fault("pause_node");
   const Bytes data(kWriteBytes, 'x');
   for (uint64_t offset = kWriteBytes; offset <= 200 * kWriteBytes; offset += kWriteBytes) {
