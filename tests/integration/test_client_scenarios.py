@@ -76,6 +76,9 @@ def test_destruction_or_fork_during_a_call(start_cluster, name):
 
 def test_close_with_unsent_output_keeps_no_lock(start_cluster):
     cluster = start_cluster(2, 1)
+    cluster.stop()
+    cluster.add_settings("always_relay_local_clients = true")
+    cluster.start()
 
     def pause_node():
         stack.enter_context(pause_process(cluster.get_primary(1)["pid"]))

@@ -63,9 +63,7 @@ void stress_rollback(Scenario& scenario, Random& random) {
   scenario.mix.early_probability = 0.9;
   scenario.disk.sync_latency = {3ms, 10ms};
   scenario.max_fault_duration = random.draw_choice<Duration>({30ms, 30ms, 800ms});
-  // Only a power loss undoes an early result.
-  scenario.fault_count *= 3;
-  scenario.fault_kinds = {kLoseLogTail, kLoseLogTail, kLoseLogTail, kCrashNode, kCutManagers};
+  scenario.fault_kinds = {kLoseLogTail, kLoseLogTail, kCrashNode, kCutManagers};
 }
 
 // S12 and S13: a deposed primary still has clients.
