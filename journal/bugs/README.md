@@ -598,6 +598,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [FZ2](FZ2.md) | after a racing `rmdir`, a directory with files listed as empty |
 | [FZ3](FZ3.md) | `..` gave a lasting `ESTALE` if the new parent had the old parent's inode number |
 | [FZ4](FZ4.md) | `seekdir` returned the entry before its position again |
+| [MZ1](MZ1.md) | the fix of FZ2 gave `ESTALE` to callers outside the mount's PID namespace |
 | [MX10](MX10.md) | with `--cache-timeout`, `open` gave `ENOTDIR` below a directory that had replaced a file |
 | [MX6](MX6.md) | an ordinary user could write nothing to the file system that this user had created |
 | [MX8](MX8.md) | on a sole mount, the `ftruncate` after a failed `fallocate` gave `EINTR` |

@@ -36,12 +36,13 @@ NameService::Entry NameService::make_entry(Name name) const {
 }
 
 fs::Result<NameService::Entry> NameService::take_found_entry(const Request& request, Name name) {
-  std::optional<NodePointer> node = walks_.take_found_node(request.get_caller(), name);
-  if (!node) {
+  const auto found = walks_.take_found_node(request.get_caller(), name);
+  if (!found) {
     return fs::make_errno(ESTALE, "another client has changed the inode of name=\"{}\"", name.name);
   }
   Entry entry = make_entry(std::move(name));
-  entry.node = *std::move(node);
+  entry.node = found->node;
+  entry.is_node_certain = found->is_certain;
   return entry;
 }
 
@@ -58,7 +59,9 @@ fs::RemovalCheck NameService::make_removal_check(const Request& request, const E
   if ((entry.directory.mode & S_ISVTX) != 0 &&
       !is_owner_or_root(request.identify_caller(), entry.directory)) {
     // The kernel has applied the rule of the sticky bit to the inode of its lookup.
-    const uint32_t checked_id = entry.node ? entry.node->kernel.attributes.user_id : caller.user_id;
+    const uint32_t checked_id = entry.node && entry.is_node_certain
+                                    ? entry.node->kernel.attributes.user_id
+                                    : caller.user_id;
     check.is_owner_allowed = [caller, checked_id](uint32_t user_id) {
       return user_id == caller.user_id || user_id == checked_id;
     };

@@ -35,6 +35,7 @@ class NameService {
     Name name;
     fs::Attributes directory;
     NodePointer node;  // Null if the kernel found no inode.
+    bool is_node_certain = true;
   };
 
   Entry make_entry(Name name) const;

@@ -6,8 +6,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "mount/context.h"
 
@@ -46,8 +48,10 @@ class PathWalks {
     const NodePointer parent = context_.nodes.find_node(name.parent_id);
     if ((node && node->is_directory()) || anonymous_results_.contains(name) ||
         (parent && (parent->kernel.attributes.mode & S_ISVTX) != 0)) {
-      AnonymousResult& result = anonymous_results_.try_emplace(name, node_id).first->second;
-      result.is_ambiguous |= result.node_id != node_id;
+      AnonymousResult& result = anonymous_results_[name];
+      std::erase_if(result.node_ids,
+                    [&](FuseNodeId id) { return id == node_id || is_forgotten(id); });
+      result.node_ids.push_back(node_id);
       result.use_time = now;
     }
   }
@@ -62,21 +66,36 @@ class PathWalks {
     }
     return std::nullopt;
   }
-  // Returns the node, or null, to which the kernel applies the caller's removal or rename of
-  // `name`. The node table may have another, because the kernel revalidates a name for other
-  // callers without the lock of its directory. Returns std::nullopt if that node is unknown.
-  std::optional<NodePointer> take_found_node(const Caller& caller, const Name& name) {
+  struct FoundNode {
+    NodePointer node;  // Null if the kernel found no inode.
+    // False if the kernel may have found another file, or none.
+    bool is_certain = true;
+  };
+  // Returns the node to which the kernel applies the caller's removal or rename of `name`. The node
+  // table may have another, because the kernel revalidates a name for other callers without the
+  // lock of its directory. Returns std::nullopt if it is one of several, of which one is a
+  // directory.
+  std::optional<FoundNode> take_found_node(const Caller& caller, const Name& name) {
     const NodeTable& nodes = context_.nodes;
-    if (const auto walk = walks_.find(caller.thread_id); walk != walks_.end()) {
-      for (LookupResult& result : walk->second.results) {
-        if (result.name == name) return nodes.find_node(std::exchange(result, {}).node_id);
+    if (caller.thread_id != kUnknownThreadId) {
+      if (const auto walk = walks_.find(caller.thread_id); walk != walks_.end()) {
+        for (LookupResult& result : walk->second.results) {
+          if (result.name != name) continue;
+          return FoundNode{nodes.find_node(std::exchange(result, {}).node_id)};
+        }
       }
+      return FoundNode{nodes.find_node(name)};
     }
-    if (caller.thread_id != kUnknownThreadId) return nodes.find_node(name);
-    const auto entry = anonymous_results_.extract(name);
-    if (entry.empty()) return nodes.find_node(name);
-    if (entry.mapped().is_ambiguous) return std::nullopt;
-    return nodes.find_node(entry.mapped().node_id);
+    auto entry = anonymous_results_.extract(name);
+    if (entry.empty()) return FoundNode{nodes.find_node(name)};
+    std::vector<FuseNodeId>& node_ids = entry.mapped().node_ids;
+    std::erase_if(node_ids, [this](FuseNodeId id) { return is_forgotten(id); });
+    const bool is_certain = node_ids.size() <= 1;
+    std::erase(node_ids, 0);
+    if (node_ids.empty()) return FoundNode{};
+    const auto is_directory = [&](FuseNodeId id) { return nodes.get_node(id)->is_directory(); };
+    if (node_ids.size() > 1 && std::ranges::any_of(node_ids, is_directory)) return std::nullopt;
+    return FoundNode{nodes.get_node(node_ids.back()), is_certain};
   }
 
   // Call at FUSE_LOOKUP. If the call has waited for a lock of the kernel, behind another call that
@@ -151,10 +170,7 @@ class PathWalks {
 
   // Of all lookups of one name without a thread id, since the last take_found_node.
   struct AnonymousResult {
-    explicit AnonymousResult(FuseNodeId node_id) : node_id(node_id) {}
-
-    FuseNodeId node_id;
-    bool is_ambiguous = false;
+    std::vector<FuseNodeId> node_ids;  // The latest last; 0 stands for ENOENT.
     Clock::Time use_time;
   };
 
@@ -171,6 +187,12 @@ class PathWalks {
     Clock::Time wait_end_time;
     Duration wait_duration = {};
   };
+
+  // The kernel keeps the node of a call that is in progress.
+  bool is_forgotten(FuseNodeId node_id) const {
+    const NodePointer node = context_.nodes.find_node(node_id);
+    return node_id != 0 && (!node || node->lookup_count == 0);
+  }
 
   Context& context_;
   absl::flat_hash_map<ThreadId, Walk> walks_;

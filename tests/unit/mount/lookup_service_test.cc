@@ -93,6 +93,25 @@ TEST_P(RevalidationTest, TheTableFollowsTheDentryThatTheKernelMoves) {
             error_number == 0 ? "third" : "first");
 }
 
+TEST_P(RevalidationTest, TheOwnerRemovesAReplacedFileFromAStickyDirectory) {
+  caller_ = {1000, 1000, GetParam()};
+  run_task(fs_->set_attributes(root_, {.permissions = 01777}));
+  get_attributes(kRootNodeId);
+  look_up("file");
+  run_task(fs_->unlink(root_, "file"));
+  run_task(fs_->create(root_, "file", {.user_id = 1000}));
+  look_up("file");
+  const Reply reply = run_call(server_.names, &NameService::remove_name, make_name("file"), false);
+  EXPECT_EQ(get_error_number(reply), 0);
+}
+
+TEST_P(RevalidationTest, AForgottenDirectoryCausesNoRepetition) {
+  forget_node(rotate_directory());
+  look_up("first");
+  const Reply reply = run_call(server_.names, &NameService::remove_name, make_name("first"), true);
+  EXPECT_EQ(get_error_number(reply), 0);
+}
+
 TEST_P(RevalidationTest, TheStickyBitProtectsAFileThatOnlyAnotherProcessHasFound) {
   caller_ = {1000, 1000, GetParam()};
   run_task(fs_->set_attributes(root_, {.permissions = 01777}));
