@@ -24,6 +24,13 @@ Suspected bugs, and whether a test reproduced them.
 | `cutover` does not check etcd. | Reproduced | [KZ3](bugs/KZ3.md) |
 | A withheld early result is delivered as durable after a partial loss. | Reproduced | [CZ3](bugs/CZ3.md) |
 | `..` gives a lasting `ESTALE` after the reuse of an inode number. | Reproduced | [FZ3](bugs/FZ3.md) |
+| Healthy nodes fail over 8 s after another host's disk freezes. | An artifact of the test | Its loopback hosts shared one proxy, which blocked in `lseek` on the frozen disk. With one proxy per host there was no election. |
+| A replaced manager leads after a restore of etcd. | Reproduced, without harm | It led while no current server ran, elected nothing, and yielded at their start. |
+| A backup continues into another history. | Refuted, as far as tried | It compares digests. 32 runs under faults matched. |
+| `resume` ignores a paused replica, or tears an update after the managers were emptied. | Refuted, as far as tried | 14 runs. A replica that is still loading was not tried. |
+| `replace` replaces both diverged copies. | Refuted, as far as tried | Both commands were refused. |
+| A replica of the wrong backup passes on its failure entries. | Refuted, as far as tried | Cut off from the manager and beside a client, it changed nothing. |
+| A mount replies to a delayed create with an old size. | Refuted, as far as tried | Six kinds of call were right after a pause between the commit and the reply. |
 | A kill during a migration loses data. | Refuted, as far as tried | 144 upgrades from five releases matched in every byte. |
 | Chains of backup, salvage, `enlarge`, `add-nodes` and `load` lose bytes. | Refuted, as far as tried | 69 generations matched in every byte. |
 | Damaged files, read errors, `resume` or `release` under load give a wrong answer. | Refuted, as far as tried | 1.66 million recorded minitransactions under 3,393 faults on 0.5.0 had no violation. |
@@ -32,18 +39,24 @@ Suspected bugs, and whether a test reproduced them.
 
 Independent model-run tests also reported these from reading the code. They are undecided.
 
-- A backup compares no term ids, so it might continue into another history after a ballot is reused.
-- `force-recovery` might ignore a better replica that is paused or still loading.
-- With emptied managers, a forced recovery from intact disks might leave an early update on only some nodes.
 - A witness might arrive after a forced recovery has accepted a reused ballot.
-- `replace` exempts replicas whose history is in doubt, so it might replace both diverged copies.
-- A replica from the wrong backup might pass its failure entries to peers before the manager refuses it.
-- After a restore of etcd, a replaced manager might lead again.
-- A mount might reply to a delayed create with a size from before another mount's write. Pauses, slow disks and partitions did not show it.
-- `register_large_update` ignores the cost of add and maximize items, which might break the 200 ms. Twelve crashes did not show it.
 - Any copy that restarts for ever might keep extending a graceful stop.
 - A mount that is cut off only from the node of its record might open files with holds that are already abandoned.
 - A killed editor of root might leave a `cluster.toml.lock` that blocks the other users of a group-writable directory.
-- About 8 s after one host's disk froze, the links between the healthy hosts dropped and their nodes failed over, in 2 of 2 runs with the host journal. The cause is unknown.
 - The checkpoints of several nodes on one disk might add their write windows up.
 - The rename of a journal's link might race with a copy of a running follower's directory.
+- A restored etcd gives out a revision again, so a paused leader's compare-and-swap might succeed.
+- After a restore of etcd, `resume --without HOST` failed and advised the same command, in two runs.
+- A sole replica at its descriptor limit counts as available while new clients time out, and `enlarge` was refused beside one in 2 of 45 runs.
+- Two backups with a `--max-rate` below the write rate had not ended 105 s after some faults, once.
+- A transient read error in the first block of a sole replica's newest segment might later duplicate a sequence number.
+- A damaged `log.confirmation` beside a recycled segment might make a replica refuse an intact log.
+- A withheld result restarts its timeout, so a call might take twice as long.
+- A storm of TLS handshakes might delay a log write beyond 200 ms, and the undo of maximize items looks quadratic.
+- With many unreachable nodes, a read's wait of 1 s for their watermarks appears to recur once per node.
+- A planned node that joins during a move of a manager might not be asked to approve it.
+- A switch from a direct connection to a proxy restarts a running copy. If a follower stops at that moment, updates waited over 10 s in a simulation.
+- On 60 nodes of three replicas and a saturated machine, calls overran their timeout by up to 1.6 s.
+- Lock waits that a mount has abandoned in an outage might cause a false `EDEADLK`.
+- An unprivileged mount without search permission might keep a wrong `..`.
+- Appends starved once beside another mount's truncations, and an unprivileged mount twice gave `ESTALE` for a write beside another mount's renames.

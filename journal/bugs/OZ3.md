@@ -6,7 +6,7 @@
 
 **Cause.** The check looked for the source at the path in the stored membership, and accepted any directory if nothing was there.
 
-**Fix.** Without `--source-gone`, `release` accepts only the directory at that path. That also covers an unmounted source.
+**Fix.** Without `--source-gone`, `release` accepts only the directory at that path. That also covers an unmounted source, which a test of the core had shown.
 
 **Rejected.** Storing the path of the last start misses a source that was moved or unmounted since.
 
