@@ -38,6 +38,31 @@ std::string get_report_name(const SalvagePlan& plan) {
   return fmt::format("salvage-{:016x}.json", plan.cluster_id);
 }
 
+// A finished node may be the only copy of its destroyed source. Only a complete node of `plan` is
+// known to have all its updates. The check covers the nodes of other hosts too, so that an export
+// does not replace one part of a backup whose other part must stay.
+Status check_finished_nodes(const SalvagePlan& plan, const std::string& output_directory) {
+  return run_parallel_jobs(plan.nodes.size(), [&](size_t index) -> Status {
+    const NodePlan& node = plan.nodes[index];
+    if (node.is_complete()) return {};
+    const std::string directory = get_node_directory(output_directory, node.node_id);
+    const StatusOr<bool> has_data =
+        read_directory(directory, [&](Disk& disk) { return has_data_of_other_plan(node, disk); });
+    // kFailedPrecondition: another export has locked the directory, and is writing it.
+    if (is_missing_copy(has_data.status()) ||
+        has_data.status().code() == StatusCode::kFailedPrecondition) {
+      return {};
+    }
+    MINITX_RETURN_IF_ERROR(has_data.status());
+    if (!*has_data) return {};
+    return make_error(StatusCode::kFailedPrecondition,
+                      "directory={} is the finished export of another plan, and may hold updates "
+                      "that this plan lacks, since its node {} is incomplete; continue with the "
+                      "earlier plan, or choose another --output",
+                      directory, node.node_id);
+  });
+}
+
 Status check_output_directory(const SalvagePlan& plan, const std::string& directory) {
   if (!std::filesystem::exists(directory)) return {};
   // Another host may be writing the report under a temporary name.
@@ -51,6 +76,7 @@ Status check_output_directory(const SalvagePlan& plan, const std::string& direct
                       "output_directory={} is neither empty nor from a salvage of this cluster",
                       directory);
   }
+  MINITX_RETURN_IF_ERROR(check_finished_nodes(plan, directory));
   const StatusOr<Catalog> catalog = load_catalog(directory);
   if (!catalog.ok() || std::ranges::equal(catalog->nodes, make_catalog(plan).nodes, {},
                                           &CatalogNode::last_lsn, &CatalogNode::last_lsn)) {

@@ -141,6 +141,12 @@ bool is_node_exported(const NodePlan& plan, Disk& output) {
   return copy.ok() && copy->get_last_lsn() == compute_exported_lsn(plan);
 }
 
+StatusOr<bool> has_data_of_other_plan(const NodePlan& plan, Disk& output) {
+  MINITX_ASSIGN_OR_RETURN(const StoredCopy copy,
+                          StoredCopy::open(output, plan.cluster_id, plan.node_id));
+  return copy.get_last_lsn() != compute_exported_lsn(plan) && !copy.get_manifest().chunks.empty();
+}
+
 StatusOr<std::unique_ptr<SalvagedImage>> load_exported_image(const NodePlan& plan, Disk& output) {
   if (!is_node_exported(plan, output)) {
     return make_error(StatusCode::kNotFound, "directory={} is no finished export of this plan",

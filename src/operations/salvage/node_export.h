@@ -13,6 +13,9 @@ Catalog make_catalog(const SalvagePlan& plan);
 // Returns whether `output` holds the finished export of `plan`.
 bool is_node_exported(const NodePlan& plan, Disk& output);
 
+// Returns whether `output` holds a finished export of another plan that has a nonzero byte.
+StatusOr<bool> has_data_of_other_plan(const NodePlan& plan, Disk& output);
+
 // Returns the image that export_node has written to `output`, which must outlive it. Fails with
 // kNotFound unless is_node_exported.
 StatusOr<std::unique_ptr<SalvagedImage>> load_exported_image(const NodePlan& plan, Disk& output);
