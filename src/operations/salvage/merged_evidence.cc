@@ -82,15 +82,17 @@ StatusOr<Membership> merge_stored_memberships(const SourceMap& sources) {
 
 // The stored memberships override cluster.toml, which may be older than the cluster.
 void merge_nodes(const ClusterConfig& config, const Membership& membership,
-                 const SourceMap& sources, MergedEvidence& merged) {
+                 bool omits_planned_nodes, MergedEvidence& merged) {
   for (const NodeConfig& node : membership.nodes) merged.nodes.push_back({node});
-  size_t node_count = count_uncanceled_nodes(config.nodes, membership);
-  // cluster.toml also lists the planned nodes, which have no data.
-  if (!membership.planned_nodes.empty() && !has_records_beyond(membership.nodes.size(), sources)) {
-    node_count = membership.nodes.size();
-  }
-  for (size_t index = merged.nodes.size(); index < node_count; ++index) {
-    merged.nodes.push_back({config.nodes[index]});
+  if (!omits_planned_nodes) {
+    const size_t node_count = count_uncanceled_nodes(config.nodes, membership);
+    for (size_t index = merged.nodes.size(); index < node_count; ++index) {
+      merged.nodes.push_back({config.nodes[index]});
+    }
+    for (size_t index = merged.nodes.size() - membership.nodes.size();
+         index < membership.planned_nodes.size(); ++index) {
+      merged.nodes.push_back({membership.planned_nodes[index]});
+    }
   }
   merged.manager_addresses =
       membership.managers.empty() ? list_manager_addresses(config.managers) : membership.managers;
@@ -212,17 +214,10 @@ Status check_known_node(NodeId node_id, const MergedEvidence& merged) {
                     merged.nodes.size());
 }
 
-}  // namespace
-
-std::optional<size_t> NodeEvidence::find_replica_index(const SourceSummary& source) const {
-  const auto replica = std::ranges::find(config.replicas, source.address, &ReplicaConfig::address);
-  if (replica == config.replicas.end() || source.copy.has_other_address) return std::nullopt;
-  return replica - config.replicas.begin();
-}
-
-StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
-                                        std::span<const SourceSummary> summaries,
-                                        const std::set<std::string>& destroyed_addresses) {
+StatusOr<MergedEvidence> merge_summaries(const ClusterConfig& config,
+                                         std::span<const SourceSummary> summaries,
+                                         const std::set<std::string>& destroyed_addresses,
+                                         bool may_omit_planned_nodes) {
   MINITX_ASSIGN_OR_RETURN(SourceMap witnesses, index_sources(config.cluster_id, summaries));
   MergedEvidence merged{witnesses};
   for (const std::string& address : destroyed_addresses) merged.sources_by_address.erase(address);
@@ -233,7 +228,10 @@ StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
     return own_id != 0 && own_id != backup_id;
   });
   MINITX_ASSIGN_OR_RETURN(const Membership membership, merge_stored_memberships(witnesses));
-  merge_nodes(config, membership, witnesses, merged);
+  // cluster.toml also lists the planned nodes, which have no data.
+  const bool omits_planned_nodes = may_omit_planned_nodes && !membership.planned_nodes.empty() &&
+                                   !has_records_beyond(membership.nodes.size(), witnesses);
+  merge_nodes(config, membership, omits_planned_nodes, merged);
   add_unknown_addresses(config, membership, witnesses, destroyed_addresses, merged);
   for (const auto& [address, source] : witnesses) {
     // One list can have an entry twice, and merge_entries compares only with earlier calls.
@@ -255,12 +253,32 @@ StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
     add_primary_watermark(entry, merged.nodes[entry.node_id]);
   }
   for (const auto& [address, source] : witnesses) add_witness(source->evidence, merged);
+  // Like a move of a manager, a join is synced by a majority of each node before the new one
+  // serves.
+  if (omits_planned_nodes && !is_manager_list_current(merged)) {
+    return merge_summaries(config, summaries, destroyed_addresses,
+                           /*may_omit_planned_nodes=*/false);
+  }
   for (NodeId node_id = 0; node_id < merged.nodes.size(); ++node_id) {
     add_majority_records(node_id, merged);
     merged.nodes[node_id].is_persisted_lsn_final =
         is_persisted_lsn_final(node_id, merged, !config.etcd_endpoints.empty());
   }
   return merged;
+}
+
+}  // namespace
+
+std::optional<size_t> NodeEvidence::find_replica_index(const SourceSummary& source) const {
+  const auto replica = std::ranges::find(config.replicas, source.address, &ReplicaConfig::address);
+  if (replica == config.replicas.end() || source.copy.has_other_address) return std::nullopt;
+  return replica - config.replicas.begin();
+}
+
+StatusOr<MergedEvidence> merge_evidence(const ClusterConfig& config,
+                                        std::span<const SourceSummary> summaries,
+                                        const std::set<std::string>& destroyed_addresses) {
+  return merge_summaries(config, summaries, destroyed_addresses, /*may_omit_planned_nodes=*/true);
 }
 
 }  // namespace minitx

@@ -353,6 +353,49 @@ void store_membership(Sources& sources) {
   sources.get_replica(0).evidence.memberships = {{.version = 1, .nodes = sources.config.nodes}};
 }
 
+// Adds node 3 to the stored membership as a planned node, and to cluster.toml.
+void plan_fourth_node(Sources& sources) {
+  store_membership(sources);
+  sources.config.nodes.push_back({4096, {{"d:4"}}});
+  sources.get_replica(0).evidence.memberships[0].planned_nodes = {sources.config.nodes.back()};
+}
+
+void plan_fourth_node_and_lose_majorities(Sources& sources) {
+  plan_fourth_node(sources);
+  for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) sources.keep_only_first_copy(node_id);
+}
+
+TEST(SalvagePlanTest, PlannedNodeMayHaveJoinedUnlessHalfOfAnotherNodeSurvives) {
+  const std::string incomplete_nodes = "0 incomplete; 1 incomplete; 2 incomplete; ";
+  check_cases({
+      {"all copies", "", plan_fourth_node},
+      {"forgotten summary", "error: some servers have no summary",
+       plan_fourth_node_and_lose_majorities},
+      {"node that cluster.toml lacks", "error: some servers have no summary",
+       [](Sources& sources) {
+         plan_fourth_node_and_lose_majorities(sources);
+         sources.config.nodes.pop_back();
+       }},
+      {"missing directory", "error: node 3 has no copy",
+       [](Sources& sources) {
+         plan_fourth_node_and_lose_majorities(sources);
+         sources.summaries.push_back({sources.config.cluster_id, "d:4", false, 3});
+       }},
+      {"zeroed node", incomplete_nodes + "3 zeros; 3 incomplete",
+       [](Sources& sources) {
+         plan_fourth_node_and_lose_majorities(sources);
+         sources.choices.destroyed_addresses = {"d:4"};
+         sources.choices.zeroed_node_ids = {3};
+       }},
+      {"blank directory", incomplete_nodes + "3 zeros",
+       [](Sources& sources) {
+         plan_fourth_node_and_lose_majorities(sources);
+         sources.summaries.push_back({sources.config.cluster_id, "d:4", false, 3});
+         sources.summaries.back().copy.fingerprint = 1;
+       }},
+  });
+}
+
 TEST(SalvagePlanTest, OutdatedMembershipProvesNothing) {
   check_cases({
       {"current membership", "", store_membership},
