@@ -28,6 +28,10 @@ install(FILES ${generated_directory}/minitx.pc DESTINATION ${CMAKE_INSTALL_LIBDI
 
 function(install_service file_name unit_description unit_arguments unit_after)
   list(JOIN ARGN "\n" unit_settings)
+  set(unit_stop_timeout 2min)
+  if(unit_arguments MATCHES "^node ")
+    set(unit_stop_timeout infinity)
+  endif()
   configure_file(packaging/systemd/service.in ${generated_directory}/${file_name} @ONLY)
   install(FILES ${generated_directory}/${file_name} DESTINATION lib/systemd/system)
 endfunction()

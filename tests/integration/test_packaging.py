@@ -140,7 +140,9 @@ def test_a_stop_of_the_target_waits_for_each_service_as_long_as_down(package_roo
     for path in service_files:
         settings = dict(line.split("=", 1) for line in path.read_text().splitlines() if "=" in line)
         assert "minitx.target" in settings["After"].split()
-        assert settings["TimeoutStopSec"] == "2min"
+        # A replica's repair from memory has no time limit.
+        is_replica = path.name == "minitx-node@.service"
+        assert settings["TimeoutStopSec"] == ("infinity" if is_replica else "2min")
 
 
 def test_package_has_executable_maintainer_scripts(package_root):

@@ -16,9 +16,11 @@
 #include <fstream>
 #include <thread>
 
+#include "administration/administration_client.h"
 #include "base/errors.h"
 #include "config/files.h"
 #include "config/units.h"
+#include "control/repair_problem.h"
 #include "proxy/proxy_socket.h"
 #include "runtime/tcp_network.h"
 #include "server/process_lock.h"
@@ -32,6 +34,9 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kQuotedLogLineCount = 3;
 constexpr size_t kMaxReportedFailureCount = 5;
 constexpr Duration kKillTimeout = 30s;
+constexpr Duration kRepairPollInterval = 1s;
+// The time after a replica's last report of a repair, in which it must exit or report it again.
+constexpr Duration kRepairReportTimeout = 30s;
 constexpr Duration kProxyStartTimeout = 10s;
 constexpr Duration kProxyPollInterval = 5ms;
 
@@ -82,23 +87,65 @@ bool is_proxy_of_owner(const ClusterConfig& config, pid_t pid) {
          find_file_owner(log_path.parent_path()) == config.owner_id;
 }
 
-// Names and pidfds.
-using Targets = std::vector<std::pair<std::string, FileDescriptor>>;
+struct StopTarget {
+  std::string name;
+  FileDescriptor descriptor;  // A pidfd.
+  // The node id and the address, if the process is a replica.
+  std::optional<std::pair<NodeId, std::string>> replica;
+  Clock::time_point deadline;
+  bool has_reported_repair = false;
+};
 
-StatusOr<size_t> stop_targets(const Targets& targets, int signal_number, Duration timeout) {
-  for (const auto& [name, descriptor] : targets) {
-    // A paused process handles the signal only after SIGCONT.
-    if (!send_signal(descriptor, signal_number) || !send_signal(descriptor, SIGCONT)) {
-      return make_system_error("signal", name);
-    }
+// A replica that repairs its files may have the only intact copy in memory. It exits by itself if
+// the repair stalls; see ReplicaCore::schedule_exit_timeout.
+void extend_repair_deadlines(const ClusterConfig& config, std::span<StopTarget* const> targets) {
+  std::vector<StopTarget*> polled_targets;
+  std::vector<std::pair<NodeId, std::string>> replicas;
+  for (StopTarget* target : targets) {
+    if (!target->replica) continue;
+    polled_targets.push_back(target);
+    replicas.push_back(*target->replica);
   }
-  const Clock::time_point deadline = Clock::now() + timeout;
+  if (replicas.empty()) return;
+  const auto client = AdministrationClient::create(config);
+  if (!client.ok()) return;
+  const std::vector<ReplicaStatus> statuses = (*client)->poll_replicas(replicas);
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (!statuses[index].problem.ends_with(kRepairProblem)) continue;
+    StopTarget& target = *polled_targets[index];
+    target.deadline = std::max(target.deadline, Clock::now() + kRepairReportTimeout);
+    if (std::exchange(target.has_reported_repair, true)) continue;
+    fmt::print(stderr, "waiting; {} is {}\n", target.name, kRepairProblem);
+  }
+}
+
+StatusOr<size_t> stop_targets(const ClusterConfig& config, std::span<StopTarget> targets,
+                              int signal_number, Duration timeout) {
+  std::vector<StopTarget*> running_targets;
+  for (StopTarget& target : targets) {
+    // A paused process handles the signal only after SIGCONT.
+    if (!send_signal(target.descriptor, signal_number) ||
+        !send_signal(target.descriptor, SIGCONT)) {
+      return make_system_error("signal", target.name);
+    }
+    target.deadline = Clock::now() + timeout;
+    running_targets.push_back(&target);
+  }
   std::vector<std::string> killed_names;
-  for (const auto& [name, descriptor] : targets) {
-    if (wait_for_exit(descriptor, deadline)) continue;
-    send_signal(descriptor, SIGKILL);
-    wait_for_exit(descriptor, deadline + kKillTimeout);
-    killed_names.push_back(name);
+  while (!running_targets.empty()) {
+    const Clock::time_point poll_time = Clock::now() + kRepairPollInterval;
+    std::erase_if(running_targets, [&](const StopTarget* target) {
+      return wait_for_exit(target->descriptor, std::min(poll_time, target->deadline));
+    });
+    if (signal_number != SIGKILL) extend_repair_deadlines(config, running_targets);
+    std::erase_if(running_targets, [&](const StopTarget* target) {
+      if (wait_for_exit(target->descriptor, Clock::now())) return true;
+      if (Clock::now() < target->deadline) return false;
+      send_signal(target->descriptor, SIGKILL);
+      wait_for_exit(target->descriptor, target->deadline + kKillTimeout);
+      killed_names.push_back(target->name);
+      return true;
+    });
   }
   if (killed_names.empty()) return targets.size();
   return make_error(StatusCode::kTimeout, "sent SIGKILL after timeout={} to {}",
@@ -224,21 +271,23 @@ StatusOr<size_t> stop_processes(const ClusterConfig& config,
                                 std::span<const ClusterProcess> processes, int signal_number,
                                 Duration timeout) {
   raise_descriptor_limit();
-  Targets targets;
+  std::vector<StopTarget> targets;
   for (const ClusterProcess& process : processes) {
     MINITX_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_process(config, process));
-    if (descriptor.is_open()) targets.emplace_back(process.get_name(), std::move(descriptor));
+    if (!descriptor.is_open()) continue;
+    targets.push_back({process.get_name(), std::move(descriptor)});
+    if (!process.is_manager()) targets.back().replica.emplace(*process.node_id, process.address);
   }
-  return stop_targets(targets, signal_number, timeout);
+  return stop_targets(config, targets, signal_number, timeout);
 }
 
 Status stop_proxy(const ClusterConfig& config, int signal_number, Duration timeout) {
   const std::optional<pid_t> pid = find_proxy_process_id(config);
   if (!pid) return {};
-  Targets targets;
-  targets.emplace_back("the proxy", static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));
+  StopTarget target{"the proxy",
+                    FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)))};
   // The pid may have been reused before the descriptor was opened.
-  if (!targets[0].second.is_open() || find_proxy_process_id(config) != pid) return {};
+  if (!target.descriptor.is_open() || find_proxy_process_id(config) != pid) return {};
   if (!is_proxy_of_owner(config, *pid)) {
     return make_error(
         StatusCode::kFailedPrecondition,
@@ -246,7 +295,7 @@ Status stop_proxy(const ClusterConfig& config, int signal_number, Duration timeo
         "directory of that user: pid={} user_id={}; stop it with kill",
         *pid, config.owner_id);
   }
-  return stop_targets(targets, signal_number, timeout).status();
+  return stop_targets(config, {&target, 1}, signal_number, timeout).status();
 }
 
 }  // namespace minitx

@@ -53,7 +53,8 @@ class ProcessLauncher {
 };
 
 // Sends `signal_number` to those of `processes` that run, and waits for their exit. Sends SIGKILL
-// after `timeout`, and then fails. Returns the number of processes that ran.
+// after `timeout`, and then fails, but waits for a replica as long as it reports a repair of its
+// files. Returns the number of processes that ran.
 StatusOr<size_t> stop_processes(const ClusterConfig& config,
                                 std::span<const ClusterProcess> processes, int signal_number,
                                 Duration timeout);

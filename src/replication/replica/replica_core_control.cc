@@ -7,6 +7,7 @@
 #include "base/safety_rules.h"
 #include "control/former_addresses.h"
 #include "control/membership_messages.h"
+#include "control/repair_problem.h"
 #include "protocol/data_loss.h"
 #include "protocol/node_links.h"
 #include "replica/replica_core.h"
@@ -355,7 +356,8 @@ Report ReplicaCore::create_report() {
 }
 
 std::string ReplicaCore::describe_problem() {
-  if (is_stopping_) return "stopping";
+  std::string repair = copy_.get_storage().is_repairing() ? kRepairProblem : "";
+  if (is_stopping_) return repair.empty() ? "stopping" : "stopping after " + repair;
   if (follower_.has_refused_old_primary() && !primary_) {
     return "it holds durable updates that the primary lacks";
   }
@@ -373,13 +375,13 @@ std::string ReplicaCore::describe_problem() {
   if (participant_ && primary_->awaits_end_of_exclusion() && !manager_.is_registered()) {
     return "it counts the excluded replica again only once a manager has stored its return";
   }
-  if (primary_) return participant_ ? "" : "the primary waits for its followers or the manager";
+  if (primary_) return participant_ ? repair : "the primary waits for its followers or the manager";
   if (follower_.is_catching_up()) return "catching up with the primary";
   if (follower_.is_hand_over_requested() && follower_.has_primary() &&
       !follower_prober_.has_majority()) {
     return "it cannot succeed the primary, because it does not reach the other followers";
   }
-  return follower_.has_primary() ? "" : "no contact with a primary";
+  return follower_.has_primary() ? repair : "no contact with a primary";
 }
 
 ReplicaStatus ReplicaCore::get_status() {

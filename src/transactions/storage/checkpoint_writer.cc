@@ -76,7 +76,10 @@ void CheckpointWriter::begin_checkpoint(Bytes snapshot) {
 
 void CheckpointWriter::run_step() {
   const uint64_t lag_bytes = std::max<int64_t>(get_lag_bytes(), 0);
-  const uint64_t lag_level = std::min(lag_bytes * kLagLevelDivisor / due_bytes_, kUrgentLagLevel);
+  const uint64_t lag_level =
+      is_repair_expedited_ && is_repair_urgent()
+          ? kUrgentLagLevel
+          : std::min(lag_bytes * kLagLevelDivisor / due_bytes_, kUrgentLagLevel);
   const bool is_urgent = lag_level == kUrgentLagLevel;
   const size_t factor = is_urgent ? kUrgentFactor : 1;
   context_.checkpoint_round_size = uint64_t{1} << lag_level;
@@ -115,7 +118,7 @@ int64_t CheckpointWriter::get_lag_bytes() const {
 }
 
 Duration CheckpointWriter::get_pause(Duration write_time) const {
-  return get_lag_bytes() > 0 ? 0ms : get_background_pause(write_time);
+  return get_lag_bytes() > 0 || is_repair_urgent() ? 0ms : get_background_pause(write_time);
 }
 
 bool CheckpointWriter::begin_next_chunk() {

@@ -21,7 +21,11 @@ class CheckpointWriter {
 
   bool is_due() const;
   // Makes a checkpoint due for a damaged chunk, however short the log is.
-  void request_checkpoint() { is_requested_ = true; }
+  // After a failed repair it keeps its pauses, since such repairs can repeat without end.
+  void request_checkpoint(bool has_failed_repair) {
+    is_requested_ = true;
+    has_failed_repair_ = has_failed_repair;
+  }
   bool is_repairing() const { return is_requested_ || is_request_running_ || log_.is_damaged(); }
   void expedite_repair();
   bool is_running() const { return phase_ != Phase::kIdle; }
@@ -44,6 +48,10 @@ class CheckpointWriter {
   bool begin_next_chunk();
   // Returns by how many bytes the log is ahead of the schedule of the checkpoint.
   int64_t get_lag_bytes() const;
+  // Until a repair ends, memory may hold the only intact copy.
+  bool is_repair_urgent() const {
+    return is_repairing() && (!has_failed_repair_ || log_.is_damaged());
+  }
   Duration get_pause(Duration write_time) const;
   void finish_copying();
   void commit_manifest();
@@ -59,6 +67,7 @@ class CheckpointWriter {
   bool is_requested_ = false;
   bool is_request_running_ = false;
   bool is_repair_expedited_ = false;
+  bool has_failed_repair_ = false;
   Lsn persisted_lsn_ = 0;
   // The log volume after which a checkpoint is due.
   uint64_t due_bytes_ = 0;

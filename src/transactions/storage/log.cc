@@ -307,6 +307,8 @@ void Log::store_newest_segment() {
 }
 
 void Log::update_confirmed_lsn() {
+  // A file may have been removed during the write of the confirmation, which follows the log's.
+  if (!is_damaged() && context_.disk.poll_directory_change()) check_files();
   if (is_damaged()) return;
   confirmed_lsn_ = confirmation_file_lsn_;
   const std::deque<LogSegment>& segments = index_.get_segments();

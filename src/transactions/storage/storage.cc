@@ -472,7 +472,7 @@ void Storage::schedule_file_check() {
     }
     if (has_new_lsn || metadata_file_->has_removed_copy()) store_metadata();
     if (!store_->has_removed_manifest_copy()) return;
-    writer_->request_checkpoint();
+    writer_->request_checkpoint(has_failed_repair());
     context_.handler.handle_storage_progress();
   });
 }
@@ -496,7 +496,7 @@ void Storage::repair_chunk(uint32_t chunk_index, const Status& damage) {
     failed_repair_expiry_time_ = repair_expiry_time_;
   }
   image_.mark_damaged(chunk_index);
-  writer_->request_checkpoint();
+  writer_->request_checkpoint(has_failed_repair());
   context_.handler.handle_storage_progress();
 }
 

@@ -1,6 +1,7 @@
 // No copy is discarded before its replacement is durable, and damage is repaired from memory first.
 #include <gmock/gmock.h>
 
+#include "control/repair_problem.h"
 #include "storage/directory_inspection.h"
 #include "unit/replica/salvage_helper.h"
 #include "unit/safety_rules.h"
@@ -442,6 +443,18 @@ TEST_F(DamageTest, GracefulStopCompletesARepair) {
   });
   stop_gracefully(get_replica(0));
   expect_intact_directory(get_replica(0));
+}
+
+TEST_F(DamageTest, StatusNamesARepairUntilTheFilesAreIntact) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  ASSERT_EQ(machine.get_status().problem, "");
+  machine.disk.get_options().write_latency_per_kibibyte = 5ms;
+  ASSERT_TRUE(machine.mount->remove_file("extents").ok());
+  increment_counter();
+  wait_until([&] { return get_node_status().replicas[0].problem == kRepairProblem; });
+  wait_until([&] { return machine.get_status().problem.empty(); });
+  expect_intact_directory(machine);
 }
 
 // The parameter is whether the current disk has a checkpoint.

@@ -121,6 +121,24 @@ TEST_F(FileFaultTest, RepairCoversEveryChunkAlthoughTheCheckpointGrows) {
   replica_.check_contents();
 }
 
+TEST_F(FileFaultTest, RepairHasNoPauses) {
+  for (uint64_t index = 0; index < 80; ++index) {
+    replica_.append_write(index * replica_.options.chunk_bytes, "x");
+  }
+  replica_.complete_checkpoint();
+  constexpr Duration kWriteLatency = 1ms;
+  replica_.disk.get_options().transfer_latency = {kWriteLatency, kWriteLatency};
+  FileContent& extents = *replica_.disk.find_file(kExtentFileName);
+  for (uint64_t offset = 0; offset < extents.get_size(); offset += kDiskBlockBytes) {
+    extents.flip_bit(offset, 0);
+  }
+  ASSERT_TRUE(world_.run_until([&] { return replica_.storage->is_repairing(); }, kTestTimeout));
+  const WorldTime start_time = world_.get_time();
+  ASSERT_TRUE(world_.run_until([&] { return !replica_.storage->is_repairing(); }, kTestTimeout));
+  // Each chunk is read once, and rewritten at most twice.
+  EXPECT_LT((world_.get_time() - start_time) / kWriteLatency, 3 * 80);
+}
+
 TEST_F(FileFaultTest, RemovedLogIsFoundAtASegmentSwitch) {
   replica_.runs_checkpoints = false;
   replica_.sync_random_writes(1);
