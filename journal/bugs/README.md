@@ -132,6 +132,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [DX5](DX5.md) | under sparse writes, a follower on disk held its whole image in memory |
 | [DX6, DX10, DX12](DX6-DX10-DX12.md) | a replica needed more address space than documented (*partly open*) |
 | [JX1, JX2](JX1-JX2.md) | the host journal stays unused on one host (*open*) |
+| [OZ8](OZ8.md) | `down` killed a sole replica during its repair from memory |
 | [CY4](CY4.md) | removed `membership.*` files were not rewritten |
 | [LY1](LY1.md) | a blocking checkpoint let a power loss undo old early results of another node |
 
@@ -364,7 +365,8 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [OY7](OY7.md) | a salvage tears a durable update whose parts all survive (partly fixed) |
 | [OY8](OY8.md) | a node that 0.2.1 had forced never served after the upgrade |
 | [KZ3](KZ3.md) | a salvage called its result lossless although etcd knew of later updates |
-| [OZ7](OZ7.md) | `cutover` could not succeed beside a read-only data disk |
+| [OZ7](OZ7.md) | `cutover` could not succeed beside a read-only data disk, and a repeated export zeroed a finished node |
+| [OZ9](OZ9.md) | a salvage omitted a node that its sources knew only as planned |
 | [SALV1](SALV1.md) | a salvage can apply an update that its client saw aborted (*open*) |
 | [SALV2](SALV2.md) | two histories with equal LSNs had one salvage fingerprint |
 | [OX1](OX1.md) | a client from before a repeated restore stopped every node |
