@@ -179,6 +179,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [CY2](CY2.md) | a primary with an unreadable checkpoint never handed over |
 | [CZ1](CZ1.md) | a power loss destroyed a sole replica whose `manifest.1` was damaged or removed |
 | [CZ2](CZ2.md) | a graceful stop discarded the only copy of a removed file |
+| [LZ6](LZ6.md) | a graceful stop discards the only copy if `extents` was replaced by another file (*open*) |
 
 ## Managers and membership
 
@@ -231,6 +232,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [UNR1](UNR1.md) | a client refused the bytes of an enlarged node after the managers had lost their state |
 | [SX1](SX1.md) | after `release` on a copy, the old and the new host both served |
 | [OZ3](OZ3.md) | `release` accepted a copy once the source had another path |
+| [LZ4](LZ4.md) | `release` accepts a copy at the replica's first path (*open*) |
 | [UP1](UP1.md) | `up` could return before the first election |
 | [LY3](LY3.md) | `status --check` passes with a broken link between two standby managers (*open*) |
 | [QY3](QY3.md) | a withdrawn replacement takes effect after a restart (*open*) |

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import MINITX, run_minitx
 from loopback_hosts import reserve_hosts, start_on_hosts
 
@@ -45,18 +46,33 @@ def test_release_refuses_a_copy_while_its_source_exists(start_cluster):
     assert (copy / "membership.0").read_bytes() == (source / "membership.0").read_bytes()
 
 
-def test_release_refuses_a_copy_of_a_source_with_a_new_path(start_cluster):
-    cluster = start_cluster(node_count=1, replica_count=1)
+def change_data_directory(cluster):
+    """Lets the only replica serve from another path, stops it, and returns that path."""
     cluster.stop()
     source = (cluster.directory / "node-0-0").rename(cluster.directory / "moved")
     cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("node-0-0", "moved"))
     cluster.start()
     cluster.run("write", 0, 0, "old")
     cluster.stop()
+    return source
+
+
+def test_release_refuses_a_copy_of_a_source_with_a_new_path(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    source = change_data_directory(cluster)
     copy = shutil.copytree(source, cluster.directory / "copy")
     result = run_minitx("release", copy, "--to", f"{reserve_hosts(1)[0]}:7500", check=False)
     assert result.returncode != 0 and "may be a copy" in result.stderr
     assert (copy / "membership.0").read_bytes() == (source / "membership.0").read_bytes()
+
+
+def test_release_refuses_a_copy_at_the_first_path_of_its_source(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    source = change_data_directory(cluster)
+    copy = shutil.copytree(source, cluster.directory / "node-0-0")
+    result = run_minitx("release", copy, "--to", f"{reserve_hosts(1)[0]}:7500", check=False)
+    with expect_known_bug("LZ4"):
+        assert "may be a copy" in result.stderr
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace requires root")

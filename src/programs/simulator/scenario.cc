@@ -30,6 +30,10 @@ std::vector<FaultKind> generate_fault_kinds(Random& random) {
                  random.draw_choice({FaultKind::kCrashReplica, FaultKind::kCrashNode,
                                      FaultKind::kLoseLogTail, FaultKind::kLoseLogTail}));
   }
+  // Only a power loss undoes a record that a reply has waited for.
+  if (random.draw_chance(0.2)) {
+    kinds.insert(kinds.end(), kinds.size() / 2 + 1, FaultKind::kLoseLogTail);
+  }
   return kinds;
 }
 

@@ -3,6 +3,7 @@
 
 #include "control/repair_problem.h"
 #include "storage/directory_inspection.h"
+#include "unit/known_bugs.h"
 #include "unit/replica/salvage_helper.h"
 #include "unit/safety_rules.h"
 
@@ -410,6 +411,17 @@ TEST_F(DamageTest, GracefulStopRewritesEachRemovedFile) {
   }
   start_machine(machine);
   EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_F(DamageTest, GracefulStopRewritesAReplacedExtentFile) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  world_.run_for(3s);
+  ASSERT_TRUE(machine.mount->remove_file("extents").ok());
+  ASSERT_TRUE(machine.mount->open_file("extents", OpenMode::kCreateIfMissing).ok());
+  stop_gracefully(machine);
+  const Status status = inspect_files(machine.disk.take_snapshot()).status();
+  EXPECT_KNOWN_BUG("LZ6", EXPECT_EQ(status.message(), ""));
 }
 
 TEST_F(DamageTest, TwoReplicasServeAlthoughTheLongerLogHasADamagedCheckpoint) {
