@@ -179,8 +179,7 @@ def test_rwf_append_follows_an_extension_by_another_mount(descriptors):
     left, right = descriptors
     os.ftruncate(right, 2)
     os.pwritev(left, [b"x"], 0, os.RWF_APPEND)
-    with expect_known_bug("KB2", is_race=True):
-        assert os.pread(right, 100, 0) == b"\0\0x"
+    assert os.pread(right, 100, 0) == b"\0\0x"
 
 
 @with_mount_modes("default", "pid-namespace")
@@ -192,12 +191,11 @@ def test_rwf_noappend_gives_an_error(file_paths, offset):
     assert file_paths[1].read_bytes() == b"0123"
 
 
-def test_rwf_noappend_writes_at_the_size_before_an_append_of_another_mount(file_paths):
+def test_rwf_noappend_is_no_append_after_an_append_of_another_mount(file_paths):
     with open_descriptor(file_paths[0], os.O_WRONLY | os.O_APPEND) as descriptor:
         file_paths[1].write_bytes(b"0123")
-        write_without_append(descriptor, b"XX", 0)
-    with expect_known_bug("KB2", is_race=True):
-        assert file_paths[1].read_bytes() == b"XX23"
+        assert get_error_number(write_without_append, descriptor, b"XX", 0) == errno.EOPNOTSUPP
+    assert file_paths[1].read_bytes() == b"0123"
 
 
 @pytest.mark.parametrize("record_bytes", [100, 4096, 10000])
@@ -335,6 +333,28 @@ def test_a_write_that_races_an_append_follows_its_flags(
     assert race_with_append(single_node, tmp_path, write_record, mount)[1] == expected
 
 
+def test_a_write_that_races_an_append_needs_no_repetition(single_node, tmp_path):
+    def write(descriptor):
+        return get_error_number(write_without_retry, descriptor, b"XX", 0)
+
+    result = race_with_append(single_node, tmp_path, write)
+    assert result in [(0, b"XXrst"), (errno.EINTR, b"first")]
+    with expect_known_bug("TRUNC1"):
+        assert result[0] == 0
+
+
+def test_rwf_noappend_that_races_an_append_is_no_append(single_node, tmp_path):
+    def write(descriptor):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+        return get_error_number(write_without_append, descriptor, b"XX", 0)
+
+    with open(os.memfd_create("probe"), "wb") as file:
+        write_without_append(file.fileno(), b"XX", 0)  # This skips the test if the kernel lacks it.
+    contents = race_with_append(single_node, tmp_path, write)[1]
+    with expect_known_bug("KB2"):
+        assert contents != b"firstXX"
+
+
 def test_the_offset_after_a_racing_append_is_the_size(single_node, tmp_path):
     def append(descriptor):
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
@@ -360,8 +380,7 @@ def test_the_offset_after_an_append_follows_the_size_of_another_mount(file_paths
             file.write(b"x")
             offsets.append(file.tell())
             assert right.read_bytes() == b"-" * size + b"x"
-    with contextlib.nullcontext() if has_fstat else expect_known_bug("KB15", is_race=True):
-        assert offsets == [7, 3, 5001]
+    assert offsets == [7, 3, 5001]
 
 
 def test_a_core_file_gets_no_bytes_of_the_interrupted_write(file_paths):

@@ -155,9 +155,7 @@ def test_a_read_at_the_kernel_size_sees_an_append_at_once(file_paths, read):
         for offset in range(20):
             appender.write(b"x")
             results.append(read(reader, 1, offset))
-    # The result also depends on the kernel's version.
-    with expect_known_bug("POLL1", is_race=True):
-        assert results == [b"x"] * 20
+    assert results == [b"x"] * 20
 
 
 @pytest.mark.parametrize("call", ["pread", "splice"])

@@ -3,9 +3,10 @@
 import contextlib
 import os
 import types
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import MINITX, run_minitx, run_program
+from local_cluster import MINITX, run_minitx, run_program, wait_until
 from mounts import assert_io_error, mount_file_system, requires_fuse, retry_after_timeout
 
 from promises.network import Network, can_create_namespaces
@@ -47,10 +48,13 @@ def test_a_timed_out_update_undoes_no_later_write_of_another_mount(separable_fil
     local, other, partition = separable_files
     function, *arguments = call
     # TCP delivers the update after the partition.
-    with partition:
+    with ThreadPoolExecutor(1) as writer, partition:
         assert_io_error(function, local, *arguments)
-        os.pwrite(other, b"two", 0)
+        # This call commits at once, and then waits for the first mount.
+        written = writer.submit(os.pwrite, other, b"two", 0)
+        wait_until(lambda: os.pread(other, 3, 0) == b"two", "the commit")
         expected = os.fstat(other)
+    assert written.result() == 3
     # This read waits for the outcome of the update.
     assert retry_after_timeout(os.pread, local, 3, 0) == b"two"
     assert os.fstat(other) == expected

@@ -284,5 +284,4 @@ def test_an_idle_private_mapping_shows_a_change_at_once(mapped_file):
     for value in values:
         os.pwrite(other, value, 1)
         results.append(load_bytes(1, 1))
-    with expect_known_bug("POLL1", is_race=True):
-        assert results == values
+    assert results == values

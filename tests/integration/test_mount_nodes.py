@@ -80,9 +80,8 @@ def test_an_update_at_an_old_end_of_file_needs_no_repetition(file_paths, call):
     with open_descriptor(file_paths[0], os.O_WRONLY) as local:
         file_paths[1].write_bytes(b"old")
         result = LIBC.ftruncate(local, 0) if call == "ftruncate" else LIBC.write(local, b"new", 3)
-        assert result >= 0 or ctypes.get_errno() == errno.EINTR
-    with expect_known_bug("TRUNC1", is_race=True):
-        assert result >= 0
+    assert result >= 0
+    assert file_paths[1].read_bytes() == (b"" if call == "ftruncate" else b"new")
 
 
 @with_mount_modes("pid-namespace")

@@ -221,7 +221,7 @@ def test_writes_to_a_paused_node_delay_no_other_file(start_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["dead", "paused"])
-def test_a_silent_mount_with_an_open_file_delays_no_update(single_node, tmp_path, signal_number):
+def test_a_silent_mount_delays_updates_only_until_its_expiry(single_node, tmp_path, signal_number):
     script = """
         import mmap, os, sys
         reader, writer = (os.open(sys.argv[1], flags) for flags in [os.O_RDONLY, os.O_RDWR])
@@ -231,7 +231,7 @@ def test_a_silent_mount_with_an_open_file_delays_no_update(single_node, tmp_path
     left, right = tmp_path / "left", tmp_path / "right"
     with (
         mount_file_system(single_node, right),
-        mount_file_system(single_node, left, "--client-timeout", "1000s") as mount,
+        mount_file_system(single_node, left, "--client-timeout", "3s") as mount,
     ):
         (right / "file").write_bytes(b"old")
         with start_script(script, left / "file") as process, contextlib.ExitStack() as stack:

@@ -111,8 +111,7 @@ def test_a_new_owner_can_change_the_mode_through_a_descriptor(mount_points):
         os.chown(right / "file", USER_ID, USER_ID)
         result = run_as_user("os.fchmod(file, 0o600)")
         assert run_as_user("os.fstat(file); os.fchmod(file, 0o600)") == "OK"
-    with expect_known_bug("CALL2"):
-        assert result == "OK"
+    assert result == "OK"
 
 
 def test_the_sticky_bit_protects_a_file_that_is_created_during_a_call(mount_points):

@@ -155,7 +155,6 @@ def test_sendfile_beside_truncations_of_another_mount_returns_no_zeros(file_path
 
 
 def test_locks_at_the_end_of_a_file_exclude_each_other(file_paths):
-    """The poll of the open file can correct the size between the write and the lock."""
     left, right = file_paths
     with open_descriptor(left, os.O_RDWR) as local, open_descriptor(right, os.O_RDWR) as other:
         os.write(other, b"x" * 100)
@@ -163,8 +162,7 @@ def test_locks_at_the_end_of_a_file_exclude_each_other(file_paths):
             try_lock(descriptor, "lockf", fcntl.LOCK_EX, 10, 0, os.SEEK_END)
             for descriptor in [local, other]
         ]
-    with expect_known_bug("FY8", is_race=True):
-        assert are_granted == [True, False]
+    assert are_granted == [True, False]
 
 
 def test_a_continued_listing_has_no_removed_name(mount_points):

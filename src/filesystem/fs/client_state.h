@@ -58,6 +58,8 @@ struct InodeUse {
   bool is_unlinked = false;  // By this client.
   // Oldest first. update_holds keeps at most one.
   std::vector<Hold> holds;
+  // A hint: the addresses at which announce_change last found the references of all clients.
+  std::vector<Address> reference_addresses;
 };
 
 // The locks of one owner and kind on one inode.
@@ -123,6 +125,8 @@ struct ClientState {
   std::optional<ClientId> separate_lock_id;
   // True once a MountInterface exists, whose writes need gap maps.
   bool is_mount = false;
+  // See MountInterface::accept_change_notices.
+  bool accepts_change_notices = false;
   // The last value for ClientRecord::uses_fences, and the last one before `fences` was cleared.
   uint64_t fence_sequence = 1;
   uint64_t cleared_fence_sequence = 1;

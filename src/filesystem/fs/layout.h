@@ -58,6 +58,8 @@ constexpr Address get_group_address(NodeId node_id, uint64_t group_index) {
   return make_address(node_id, (group_index + 1) * kGroupBytes);
 }
 
+constexpr Address get_containing_group(Address address) { return address - address % kGroupBytes; }
+
 // An earlier version is this one with zeros in the newer fields, except where their comments say
 // otherwise. A client raises the version when it opens the file system.
 inline constexpr uint32_t kFormatVersion = 4;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "fs/change_notices.h"
 #include "fs/contents.h"
 #include "fs/directory.h"
 #include "fs/holds.h"
@@ -190,6 +191,33 @@ const std::vector<FileLock>& MountInterface::get_granted_ranges(const OwnerKey& 
 Task<bool> MountInterface::store_lock_wait(std::vector<OwnerKey> held_owners, InodeId inode,
                                            FileLock lock, ProbedTokens& probed_tokens) const {
   return fs::store_lock_wait(*volume_, std::move(held_owners), inode, lock, probed_tokens);
+}
+
+void MountInterface::accept_change_notices() const { volume_->state.accepts_change_notices = true; }
+
+std::vector<InodeId> MountInterface::list_held_inodes() const {
+  std::vector<InodeId> inodes;
+  for (const auto& [generation, use] : volume_->state.inode_uses) {
+    if (!use.holds.empty()) inodes.push_back(use.inode);
+  }
+  return inodes;
+}
+
+bool MountInterface::has_hold(InodeId inode) const {
+  const auto use = volume_->state.inode_uses.find(inode.generation);
+  return use != volume_->state.inode_uses.end() && !use->second.holds.empty();
+}
+
+Task<ChangeNotice> MountInterface::read_change_notice(InodeId inode) const {
+  return fs::read_change_notice(*volume_, inode);
+}
+
+Task<> MountInterface::acknowledge_change_notice(ChangeNotice notice) const {
+  return fs::acknowledge_change_notice(*volume_, notice);
+}
+
+Task<> MountInterface::announce_change(InodeId inode, std::function<bool()> is_cancelled) const {
+  return fs::announce_change(*volume_, inode, std::move(is_cancelled));
 }
 
 void MountInterface::limit_outcome_waits(Duration timeout) const {

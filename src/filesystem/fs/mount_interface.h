@@ -82,6 +82,20 @@ class MountInterface {
   Task<bool> store_lock_wait(std::vector<OwnerKey> held_owners, InodeId inode, FileLock lock,
                              ProbedTokens& probed_tokens) const;
 
+  // After this call, announce_change of other clients waits for each new hold of this one. The
+  // caller must then poll read_change_notice for each regular file of list_held_inodes.
+  void accept_change_notices() const;
+  std::vector<InodeId> list_held_inodes() const;
+  bool has_hold(InodeId inode) const;
+  // Fails with ENOENT unless has_hold(inode).
+  Task<ChangeNotice> read_change_notice(InodeId inode) const;
+  // Call once `notice.attributes` are applied.
+  Task<> acknowledge_change_notice(ChangeNotice notice) const;
+  // Waits until each other client that accepts notices and has a hold on `inode` has acknowledged
+  // attributes from after this call, has released the inode or has expired. It has no timeout and
+  // never fails, but it ends once `is_cancelled` returns true.
+  Task<> announce_change(InodeId inode, std::function<bool()> is_cancelled) const;
+
   // Ends each running or later wait for an unknown outcome after `timeout`, with EINPROGRESS.
   void limit_outcome_waits(Duration timeout) const;
   Task<> sleep_for(Duration delay) const;

@@ -8,6 +8,7 @@
 #include <string>
 #include <tuple>
 
+#include "fs/state_format.h"
 #include "minitx/fs/task.h"
 #include "minitx/fs/types.h"
 
@@ -71,6 +72,19 @@ struct WriteResult {
 struct ReadResult {
   Bytes data;
   Attributes attributes;
+};
+
+// A hold of this client and its inode, as of one instant.
+struct ChangeNotice {
+  // Returns whether an update of another client waits for an acknowledgment.
+  bool is_pending() const {
+    return hold.reference.get_notice_count() > hold.reference.get_acknowledged_count();
+  }
+
+  StoredReference hold;
+  Attributes attributes;
+  // The hold has been released, for example after the expiry of this client.
+  bool has_lost_hold = false;
 };
 
 // Conditions on the inode that loses a name.

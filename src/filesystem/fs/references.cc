@@ -11,6 +11,7 @@ namespace minitx::fs {
 namespace {
 
 constexpr uint32_t kMaxWatchedGuessCount = 12;
+constexpr uint32_t kMaxNearbyGuessCount = 4;
 
 void expect_reference_count(Transaction& transaction, InodeId id, const Inode& inode) {
   transaction.expect(MINITX_INODE_FIELD(id, reference_count), view_bytes(inode.reference_count));
@@ -130,6 +131,16 @@ LockIndex link_locks(Transaction& transaction, const std::vector<StoredReference
   return next_index;
 }
 
+// A mount prefers the group of `inode`, which announce_change searches first.
+Task<Address> claim_reference_record(Transaction& transaction, Address inode) {
+  Volume& volume = transaction.get_volume();
+  if (volume.state.accepts_change_notices &&
+      transaction.get_history().lost_claim_count < kMaxNearbyGuessCount) {
+    volume.free_space.add_random_unit(Table::kStates, get_containing_group(inode));
+  }
+  return claim_state_record(transaction, get_node_id(inode));
+}
+
 }  // namespace
 
 Task<Address> claim_state_record(Transaction& transaction, NodeId node_id) {
@@ -167,8 +178,10 @@ Task<Reference> load_reference(Transaction& transaction, Address address) {
     co_return make_invalid_reference_error(address);
   }
   const ByteView bytes = co_await transaction.load(address, kStateBytes);
-  transaction.expect({address}, bytes);
-  co_return parse_bytes<Reference>(bytes);
+  const auto reference = parse_bytes<Reference>(bytes);
+  transaction.expect({address},
+                     reference.accepts_notices() ? bytes.substr(0, kConstantHoldBytes) : bytes);
+  co_return reference;
 }
 
 Task<Inode> load_referenced_inode(Transaction& transaction, const StoredReference& stored) {
@@ -199,11 +212,13 @@ Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client,
   Volume& volume = transaction.get_volume();
   // This precedes the wait, during which `client` can expire.
   const uint64_t epoch = volume.state.hold_epoch;
-  const auto claim_record = client == ClientId() ? claim_watched_record : claim_state_record;
-  const Address address = co_await claim_record(transaction, get_node_id(inode));
+  const bool has_client = client != ClientId();
+  Task<Address> claim = has_client ? claim_reference_record(transaction, inode)
+                                   : claim_watched_record(transaction, get_node_id(inode));
+  const Address address = co_await claim;
   Token token = make_token(volume);
   const Reference reference = {
-      .client = client, .kind = kind, .token = token.get_value(), .inode = inode};
+      .client = client, .kind = kind, .is_exclusive = has_client && volume.state.accepts_change_notices, .token = token.get_value(), .inode = inode};
   transaction.create(address, view_bytes(reference));
   co_return Hold{{address, reference}, std::move(token), epoch};
 }
@@ -241,7 +256,7 @@ Task<> store_locks(Transaction& transaction, InodeId id, const Inode& inode,
   LockIndex first_index = link_locks(transaction, kept);
   for (Reference lock : added) {
     if (removed.empty()) {
-      const auto claimed = co_await claim_state_record(transaction, id.get_node_id()).capture();
+      const auto claimed = co_await claim_reference_record(transaction, get_inode_address(id)).capture();
       if (claimed.error().number == ENFILE) co_return Error{ENOLCK, claimed.error().message};
       if (!claimed.ok()) co_return claimed.error();
       removed.push_back(*claimed);

@@ -89,6 +89,7 @@ struct Reference {
   // A hold without a client marks an inode whose removal any client may finish.
   ClientId client;
   StateKind kind = StateKind::kFree;
+  // In a hold, this field and the two offsets have other meanings; see accepts_notices.
   uint16_t is_exclusive = 0;
   uint32_t process_id = 0;
   // Random. Identifies a hold, or all locks of one owner and kind.
@@ -108,6 +109,12 @@ struct Reference {
     return kind == StateKind::kRangeLock || kind == StateKind::kWholeFileLock ||
            kind == StateKind::kClosingLock || kind == StateKind::kLockWait;
   }
+  // Returns whether this is a hold whose client acknowledges notices; see change_notices.h.
+  bool accepts_notices() const {
+    return is_hold() && kind != StateKind::kVersion3Lease && is_exclusive != 0;
+  }
+  uint64_t get_notice_count() const { return first_offset; }
+  uint64_t get_acknowledged_count() const { return last_offset; }
   bool has_same_owner(const Reference& other) const {
     return client == other.client && token == other.token;
   }
@@ -115,6 +122,9 @@ struct Reference {
 
 static_assert(sizeof(ClientRecord) == kStateBytes && sizeof(Reference) == kStateBytes);
 static_assert(offsetof(ClientRecord, kind) == offsetof(Reference, kind));
+
+// The bytes of a hold that no notice changes.
+inline constexpr size_t kConstantHoldBytes = offsetof(Reference, first_offset);
 
 struct StoredReference {
   Address address = 0;

@@ -443,6 +443,15 @@ Task<> release_everything(Volume& volume) {
   co_return co_await unregister_client(volume);
 }
 
+Task<> visit_cycle(Volume& volume, Cycle& cycle, const StateRecordVisitor& visit) {
+  while (!cycle.remaining_groups.empty()) {
+    const std::vector<Address> groups = take_slice(cycle, kGroupsPerVisit);
+    const std::vector<Unit> units = co_await read_used_units(volume, Table::kStates, groups, cycle);
+    for (const Unit& unit : units) visit(unit.address, unit.bytes);
+  }
+  co_return kDone;
+}
+
 }  // namespace
 
 Task<bool> is_abandoned(Volume& volume, Reference reference, std::optional<Deadline> deadline) {
@@ -495,12 +504,16 @@ Task<bool> wait_for_heartbeat_or_end(Volume& volume, ClientId client) {
 
 Task<> visit_state_records(Volume& volume, const StateRecordVisitor& visit) {
   Cycle cycle = co_await begin_cycle(volume);
-  while (!cycle.remaining_groups.empty()) {
-    const std::vector<Address> groups = take_slice(cycle, kGroupsPerVisit);
-    const std::vector<Unit> units = co_await read_used_units(volume, Table::kStates, groups, cycle);
-    for (const Unit& unit : units) visit(unit.address, unit.bytes);
-  }
-  co_return kDone;
+  co_return co_await visit_cycle(volume, cycle, visit);
+}
+
+Task<> visit_node_state_records(Volume& volume, NodeId node_id, const StateRecordVisitor& visit) {
+  // The table of groups is on node 0, which an update of another node must not need.
+  Cycle cycle;
+  volume.channel.refresh_membership();
+  for (uint64_t index = 0; index < volume.channel.get_group_count(node_id); ++index)
+    cycle.remaining_groups.push_back(get_group_address(node_id, index));
+  co_return co_await visit_cycle(volume, cycle, visit);
 }
 
 Task<> shut_down_client(Volume& volume) {

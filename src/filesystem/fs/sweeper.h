@@ -33,6 +33,9 @@ Task<bool> wait_for_heartbeat_or_end(Volume& volume, ClientId client);
 using StateRecordVisitor = std::function<void(Address address, ByteView record)>;
 // Shows `visit` each state record that exists throughout the call.
 Task<> visit_state_records(Volume& volume, const StateRecordVisitor& visit);
+// Like visit_state_records, for one node and without node 0. It can also show foreign bytes of the
+// groups that the file system does not own.
+Task<> visit_node_state_records(Volume& volume, NodeId node_id, const StateRecordVisitor& visit);
 // Releases this client's locks, holds and record. Gives up after about 2 s, and leaves the rest to
 // the sweeper. Precondition: no operation is in flight.
 Task<> shut_down_client(Volume& volume);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "mount/context.h"
+#include "mount/notice_service.h"
 #include "mount/directory_moves.h"
 #include "mount/inode_references.h"
 #include "mount/kernel_cache.h"
@@ -22,9 +23,9 @@ struct AttributeUpdate {
 
 class AttributeService {
  public:
-  AttributeService(Context& context, KernelCache& cache, InodeReferences& references,
+  AttributeService(Context& context, KernelCache& cache, NoticeService& notices, InodeReferences& references,
                    PathWalks& walks, DirectoryMoves& moves)
-      : context_(context), cache_(cache), references_(references), walks_(walks), moves_(moves) {}
+      : context_(context), cache_(cache), notices_(notices), references_(references), walks_(walks), moves_(moves) {}
 
   Task<> get_attributes(Request& request, FuseNodeId node_id, AttributeUse use);
   Task<> set_attributes(Request& request, FuseNodeId node_id, AttributeUpdate update);
@@ -40,6 +41,7 @@ class AttributeService {
 
   Context& context_;
   KernelCache& cache_;
+  NoticeService& notices_;
   InodeReferences& references_;
   PathWalks& walks_;
   DirectoryMoves& moves_;

@@ -1,7 +1,6 @@
-// Polls the open files. An access to a private mapping sends no request, and on some kernels
-// neither does sendfile, nor an asynchronous read at the kernel's size. An append takes its offset
-// from that size. No writer waits for these polls: they only bound how long the kernel stays
-// behind.
+// Polls the open files for the updates that send no notice (see notice_service.h): those of library
+// clients, and those that have timed out. No writer waits for these polls: they only bound how long
+// the kernel stays behind.
 #pragma once
 
 #include "mount/context.h"

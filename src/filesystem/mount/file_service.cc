@@ -1,5 +1,6 @@
 #include "mount/file_service.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
@@ -33,6 +34,7 @@ OpenReply FileService::add_handle(const NodePointer& node, int open_flags, fs::O
   if (handle.is_writable) ++node->writable_handle_count;
   if (node->lookup_count > 0) node->inode->watched_node_ids.insert(node->id);
   poller_.start_polling(last_handle_id_, node);
+  notices_.start_polling(node->get_inode_id());
   const bool is_direct = !is_cached(last_handle_id_);
   if (!is_direct && ++node->cached_handle_count == 1) {
     node->cached_data_version = handle.initial_data_version;
@@ -94,6 +96,10 @@ Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_fla
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   co_await context_.requests.wait_for_abandoned_updates(inode.generation);
+  // A notice can arrive between the hold and the handle.
+  std::vector<FuseNodeId>& opening_ids = node->inode->opening_node_ids;
+  opening_ids.push_back(node_id);
+  const absl::Cleanup end_open = [&] { opening_ids.erase(absl::c_find(opening_ids, node_id)); };
   fs::OpenOptions options = {.access = get_open_access(open_flags)};
   const auto opened = co_await open_inode(node, options).capture();
   open_retries_.release_inode(inode);
@@ -187,6 +193,7 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   const NodePointer node = handles_.at(handle_id).node;
   const size_t length = data.size();
   node->kernel.record_locked_request();
+  node->flush_time = Clock::Time::min();
   record_handle_use(handle_id);
   Handle& handle = handles_.at(handle_id);
   const bool may_continue_call = std::exchange(handle.split_offset, std::nullopt) == offset;
@@ -203,6 +210,7 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   }
   LockedReply reply = {make_stale_size_reply(*node)};
   if (!result.is_refused) {
+    co_await notices_.announce_change(request, node->get_inode_id(), node);
     reply = {WriteReply{length}, offset + length, *mode == fs::WriteMode::kNoOverwrite};
   }
   co_await cache_.reply_under_lock(request, node, request.make_observation(result.attributes),
@@ -243,6 +251,7 @@ Task<> FileService::allocate_bytes(Request& request, FuseNodeId node_id, int mod
     attributes = *step;
     request.restart_timeout();
   }
+  co_await notices_.announce_change(request, inode, node);
   co_return co_await cache_.reply_under_lock(request, node, request.make_observation(attributes),
                                              reply);
 }
@@ -277,7 +286,9 @@ Task<> FileService::flush_file(Request& request, HandleId handle_id, uint64_t ow
   co_await locks_.release_process_locks(node->get_inode_id(), handle_id, owner_id);
   // A correction in the background uses the mount, and would make an umount after this close fail.
   if (handles_.contains(handle_id)) poller_.start_polling(handle_id, node);
+  node->flush_time = context_.clock.get_time();
   co_await cache_.finish_corrections(node);
+  node->flush_time = context_.clock.get_time();
   if (unreported_writes_.has_error(handle_id))
     co_return make_unreported_write_error(node->get_inode_id());
   request.send_success();

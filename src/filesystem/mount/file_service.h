@@ -6,6 +6,7 @@
 #pragma once
 
 #include "mount/context.h"
+#include "mount/notice_service.h"
 #include "mount/file_poller.h"
 #include "mount/inode_references.h"
 #include "mount/kernel_cache.h"
@@ -17,11 +18,11 @@ namespace minitx::mount {
 
 class FileService {
  public:
-  FileService(Context& context, KernelCache& cache, InodeReferences& references,
+  FileService(Context& context, KernelCache& cache, NoticeService& notices, InodeReferences& references,
               OpenRetries& open_retries, LockService& locks)
       : context_(context),
         cache_(cache),
-        references_(references),
+        notices_(notices), references_(references),
         open_retries_(open_retries),
         locks_(locks) {}
 
@@ -80,6 +81,7 @@ class FileService {
 
   Context& context_;
   KernelCache& cache_;
+  NoticeService& notices_;
   InodeReferences& references_;
   OpenRetries& open_retries_;
   LockService& locks_;

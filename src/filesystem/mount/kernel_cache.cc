@@ -26,6 +26,12 @@ Task<> discard_result(Task<fs::Attributes> task) {
   co_return kDone;
 }
 
+Task<> record_end(Task<> task, std::shared_ptr<bool> has_ended) {
+  (void)co_await task.capture();
+  *has_ended = true;
+  co_return kDone;
+}
+
 }  // namespace
 
 Task<fs::Attributes> KernelCache::update_nodes(NodePointer node, Observation observed) {
@@ -83,6 +89,21 @@ Task<> KernelCache::reply_under_lock(Request& request, NodePointer node, Observa
     }
   }
   start_reload(node);
+  co_return kDone;
+}
+
+Task<> KernelCache::apply_notice(NodePointer node, Observation observed) {
+  co_await update_nodes(node, observed);
+  if (!node->kernel.needs_reload()) co_return kDone;
+  const auto is_reloaded = std::make_shared<bool>(false);
+  context_.requests.start_background_task(record_end(reload_attributes(node), is_reloaded));
+  const std::function<bool()> is_decided = [&] {
+    return *is_reloaded || node->announcement_count > 0;
+  };
+  co_await context_.clock.wait_until(is_decided, context_.options.timeout);
+  // The reply to that request corrects the kernel. Until then, only a fetch can lower its size.
+  if (!*is_reloaded && node->kernel.is_outdated())
+    co_await run_fetch(node, context_.nodes.get_location(*node));
   co_return kDone;
 }
 

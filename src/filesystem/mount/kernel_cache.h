@@ -47,6 +47,9 @@ class KernelCache {
   // Like apply_attributes, for an update under the inode lock. It also sends the reply.
   Task<> reply_under_lock(Request& request, NodePointer node, Observation observed,
                           const LockedReply& reply);
+  // Like apply_attributes, for an update of another mount that waits for this call. So it does not
+  // wait for the inode lock while a request under that lock waits for other mounts.
+  Task<> apply_notice(NodePointer node, Observation observed);
   Task<> finish_corrections(NodePointer node);
 
   // Reads bytes for the page cache. It never waits for an invalidation, which may be waiting for

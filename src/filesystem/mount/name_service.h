@@ -2,6 +2,7 @@
 #pragma once
 
 #include "mount/context.h"
+#include "mount/notice_service.h"
 #include "mount/file_service.h"
 #include "mount/inode_references.h"
 #include "mount/lookup_service.h"
@@ -11,10 +12,10 @@ namespace minitx::mount {
 
 class NameService {
  public:
-  NameService(Context& context, InodeReferences& references, OpenRetries& open_retries,
+  NameService(Context& context, NoticeService& notices, InodeReferences& references, OpenRetries& open_retries,
               PathWalks& walks, LookupService& lookups, FileService& files)
       : context_(context),
-        references_(references),
+        notices_(notices), references_(references),
         open_retries_(open_retries),
         walks_(walks),
         lookups_(lookups),
@@ -54,6 +55,7 @@ class NameService {
   Task<bool> run_removal(Request& request, fs::RemovalTask removal, const Entry& target);
 
   Context& context_;
+  NoticeService& notices_;
   InodeReferences& references_;
   OpenRetries& open_retries_;
   PathWalks& walks_;

@@ -27,6 +27,18 @@ NodePointer NodeTable::find_shared_node(fs::InodeId inode) const {
 
 bool NodeTable::has_name(const Node& node) const { return find_node(node.name).get() == &node; }
 
+std::vector<NodePointer> NodeTable::list_open_nodes(fs::InodeId inode) const {
+  const auto entry = inodes_by_generation_.find(inode.generation);
+  if (entry == inodes_by_generation_.end()) return {};
+  absl::flat_hash_set<FuseNodeId> ids = entry->second->watched_node_ids;
+  ids.insert(entry->second->opening_node_ids.begin(), entry->second->opening_node_ids.end());
+  std::vector<NodePointer> nodes;
+  for (const FuseNodeId id : ids) {
+    if (NodePointer node = find_node(id); node && node->is_open()) nodes.push_back(std::move(node));
+  }
+  return nodes;
+}
+
 std::vector<NodePointer> NodeTable::list_path_nodes(const Node& node) const {
   std::vector<NodePointer> path;
   for (FuseNodeId id = node.id; id != kRootNodeId; id = path.back()->name.parent_id) {

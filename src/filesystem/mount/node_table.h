@@ -41,12 +41,17 @@ struct SharedInode {
   uint64_t node_count = 0;
   // The nodes that are open or have unexpired attributes, and so must follow the other nodes.
   absl::flat_hash_set<FuseNodeId> watched_node_ids;
+  // The nodes with a running open, once for each.
+  std::vector<FuseNodeId> opening_node_ids;
   // The Attributes::update_count that KernelCache last applied to all of them.
   uint32_t applied_update_count = 0;
 };
 
 struct Node {
   fs::InodeId get_inode_id() const { return inode->attributes.inode; }
+  bool is_open() const {
+    return handle_count > 0 || absl::c_linear_search(inode->opening_node_ids, id);
+  }
   bool is_regular_file() const { return S_ISREG(inode->attributes.mode); }
   bool is_directory() const { return S_ISDIR(inode->attributes.mode); }
   // Returns whether the file has changed under a cached handle, which takes an expiry of this
@@ -77,6 +82,10 @@ struct Node {
   // The nodes whose `name` is in this directory.
   uint32_t child_count = 0;
   uint32_t handle_count = 0;
+  // The last FUSE_FLUSH, unless a write has followed it.
+  Clock::Time flush_time = Clock::Time::min();
+  // The requests that wait for other mounts while they have the inode lock.
+  uint32_t announcement_count = 0;
   uint32_t readable_handle_count = 0;
   uint32_t writable_handle_count = 0;
   uint32_t cached_handle_count = 0;
@@ -113,6 +122,8 @@ class NodeTable {
   NodePointer find_node(const Name& name) const;
   NodePointer find_shared_node(fs::InodeId inode) const;
   bool has_name(const Node& node) const;
+  // Includes the nodes with a running open.
+  std::vector<NodePointer> list_open_nodes(fs::InodeId inode) const;
   // Returns the nodes from a child of the root down to `node`, or none if one has lost its name.
   std::vector<NodePointer> list_path_nodes(const Node& node) const;
   NodeLocation get_location(const Node& node) const;

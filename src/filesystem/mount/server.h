@@ -10,6 +10,7 @@
 #include "mount/lock_service.h"
 #include "mount/lookup_service.h"
 #include "mount/name_service.h"
+#include "mount/notice_service.h"
 #include "mount/xattr_service.h"
 
 namespace minitx::mount {
@@ -37,23 +38,25 @@ struct Server {
     moves.erase_expired_retries();
     locks.remove_expired_markers();
     files.poll_files();
+    notices.poll_holds();
   }
 
   Context context;
   KernelCache cache = KernelCache(context);
+  NoticeService notices = {context, cache};
   InodeReferences references = InodeReferences(context);
   OpenRetries open_retries = {context, references};
   PathWalks walks = PathWalks(context);
   DirectoryMoves moves = DirectoryMoves(context);
 
   HelperService helpers = HelperService(context);
-  AttributeService attributes = {context, cache, references, walks, moves};
+  AttributeService attributes = {context, cache, notices, references, walks, moves};
   XattrService xattrs = XattrService(context);
   DirectoryService directories = DirectoryService(context);
   LockService locks = {context, cache};
-  FileService files = {context, cache, references, open_retries, locks};
+  FileService files = {context, cache, notices, references, open_retries, locks};
   LookupService lookups = {context, cache, references, open_retries, walks, moves};
-  NameService names = {context, references, open_retries, walks, lookups, files};
+  NameService names = {context, notices, references, open_retries, walks, lookups, files};
 };
 
 }  // namespace minitx::mount

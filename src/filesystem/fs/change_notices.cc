@@ -1,0 +1,227 @@
+#include "fs/change_notices.h"
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+
+#include "fs/inodes.h"
+#include "fs/liveness.h"
+#include "fs/references.h"
+#include "fs/sweeper.h"
+
+namespace minitx::fs {
+namespace {
+
+constexpr Duration kMinPollDelay = std::chrono::microseconds(500);
+constexpr Duration kMaxPollDelay = std::chrono::milliseconds(20);
+// The delay between two polls is this fraction of the wait so far.
+constexpr int kWaitDivisor = 8;
+constexpr Duration kLivenessCheckInterval = std::chrono::milliseconds(250);
+constexpr Duration kErrorDelay = std::chrono::milliseconds(100);
+// A scan finds each hold that exists throughout it, and the second one a replacement of a hold.
+constexpr int kMaxScanCount = 2;
+
+using AddressSet = absl::btree_set<Address>;
+
+// Some references of an inode, as of one instant.
+struct ReferenceSnapshot {
+  std::vector<StoredReference> references;
+  bool is_complete = false;
+};
+
+// The state of one announce_change.
+struct Announcement {
+  InodeId inode;
+  // The state records in which a reference of the inode is expected.
+  AddressSet addresses;
+  // The nonces of the clients that have yet to acknowledge. Unset before the first search.
+  std::optional<absl::flat_hash_set<uint64_t>> awaited_nonces;
+  // By token: the notice count of a hold after this announcement has raised it.
+  absl::flat_hash_map<uint64_t, uint64_t> notice_counts;
+};
+
+// Adds the references of the inode among `records`, which start at `address`.
+void collect_references(InodeId inode, Address address, ByteView records,
+                        std::vector<StoredReference>& references) {
+  for (size_t index = 0; index < records.size() / kStateBytes; ++index) {
+    const auto reference = parse_bytes<Reference>(records, index);
+    if ((reference.is_hold() || reference.is_lock()) && reference.inode == get_inode_address(inode))
+      references.push_back({address + index * kStateBytes, reference});
+  }
+}
+
+// Reads the inode, the records at `addresses` and, if `reads_group`, all of the inode's group.
+Task<ReferenceSnapshot> read_references(Volume& volume, InodeId id, const AddressSet& addresses,
+                                        bool reads_group) {
+  const TableLayout& layout = volume.geometry[Table::kStates];
+  const Address group = get_containing_group(get_inode_address(id));
+  Minitransaction items;
+  std::vector<Address> read_addresses;
+  const auto add_read = [&](Address address, size_t length) {
+    items.read(id.get_node_id(), get_offset(address), length);
+    read_addresses.push_back(address);
+  };
+  add_read(get_inode_address(id), sizeof(Inode));
+  if (reads_group) add_read(group + layout.table_offset, layout.unit_count * kStateBytes);
+  for (const Address address : addresses) {
+    if (!reads_group || get_containing_group(address) != group) add_read(address, kStateBytes);
+  }
+  const TransactionResult result =
+      co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  const auto inode = parse_bytes<Inode>(result.reads[0]);
+  ReferenceSnapshot snapshot = {.is_complete = true};
+  if (!inode.matches(id)) co_return snapshot;
+  for (size_t index = 1; index < read_addresses.size(); ++index)
+    collect_references(id, read_addresses[index], result.reads[index], snapshot.references);
+  snapshot.is_complete = snapshot.references.size() == inode.reference_count;
+  co_return snapshot;
+}
+
+// Returns the references of the inode, and leaves their addresses in `addresses`.
+Task<std::vector<StoredReference>> find_references(Volume& volume, InodeId id,
+                                                   AddressSet& addresses) {
+  ReferenceSnapshot snapshot = co_await read_references(volume, id, addresses, false);
+  if (!snapshot.is_complete) snapshot = co_await read_references(volume, id, addresses, true);
+  const StateRecordVisitor add_address = [&](Address address, ByteView record) {
+    if (parse_bytes<Reference>(record).inode == get_inode_address(id)) addresses.insert(address);
+  };
+  for (int count = 0; count < kMaxScanCount && !snapshot.is_complete; ++count) {
+    co_await visit_node_state_records(volume, id.get_node_id(), add_address);
+    snapshot = co_await read_references(volume, id, addresses, true);
+  }
+  addresses.clear();
+  for (const StoredReference& stored : snapshot.references) addresses.insert(stored.address);
+  if (const auto use = volume.state.inode_uses.find(id.generation);
+      use != volume.state.inode_uses.end()) {
+    use->second.reference_addresses.assign(addresses.begin(), addresses.end());
+  }
+  co_return std::move(snapshot.references);
+}
+
+void add_hold_compare(Minitransaction& items, const StoredReference& hold) {
+  items.compare(get_node_id(hold.address), get_offset(hold.address),
+                view_bytes(hold.reference).substr(0, kConstantHoldBytes));
+}
+
+// Raises the notice counts of the `holds` that have no notice yet, unless one of them is gone.
+Task<> send_notices(Volume& volume, Announcement& announcement,
+                    const std::vector<StoredReference>& holds) {
+  const NodeId node_id = announcement.inode.get_node_id();
+  Minitransaction items;
+  std::vector<uint64_t> tokens;
+  for (const StoredReference& hold : holds) {
+    if (announcement.notice_counts.contains(hold.reference.token)) continue;
+    const uint64_t offset = get_offset(hold.address) + offsetof(Reference, first_offset);
+    add_hold_compare(items, hold);
+    items.read(node_id, offset, sizeof(uint64_t)).add(node_id, offset, 1);
+    tokens.push_back(hold.reference.token);
+  }
+  if (tokens.empty()) co_return kDone;
+  const TransactionResult result =
+      co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  if (!result.committed) co_return kDone;
+  for (size_t index = 0; index < tokens.size(); ++index)
+    announcement.notice_counts[tokens[index]] = parse_bytes<uint64_t>(result.reads[index]) + 1;
+  co_return kDone;
+}
+
+// Returns the holds of the clients that have yet to acknowledge. Each has then got a notice, unless
+// one has just been released.
+Task<std::vector<StoredReference>> advance_announcement(Volume& volume,
+                                                        Announcement& announcement) {
+  std::vector<StoredReference> holds =
+      co_await find_references(volume, announcement.inode, announcement.addresses);
+  std::erase_if(holds, [&](const StoredReference& hold) {
+    return !hold.reference.accepts_notices() || volume.state.owns_record(hold.reference.client);
+  });
+  // A client whose first hold is later than the first search has opened the changed file. One that
+  // replaces its hold has at least one at each instant.
+  absl::flat_hash_set<uint64_t> nonces;
+  for (const StoredReference& hold : holds) {
+    const uint64_t nonce = hold.reference.client.nonce;
+    if (!announcement.awaited_nonces || announcement.awaited_nonces->contains(nonce))
+      nonces.insert(nonce);
+  }
+  for (const StoredReference& hold : holds) {
+    const auto count = announcement.notice_counts.find(hold.reference.token);
+    if (count != announcement.notice_counts.end() &&
+        hold.reference.get_acknowledged_count() >= count->second) {
+      nonces.erase(hold.reference.client.nonce);
+    }
+  }
+  std::erase_if(holds, [&](const StoredReference& hold) {
+    return !nonces.contains(hold.reference.client.nonce);
+  });
+  announcement.awaited_nonces = std::move(nonces);
+  co_await send_notices(volume, announcement, holds);
+  co_return holds;
+}
+
+// The node of a live client's record can be unavailable, so no wait for a notice may await this.
+Task<> release_if_expired(Volume& volume, StoredReference hold) {
+  const bool is_alive = co_await is_client_alive(volume, hold.reference.client);
+  if (!is_alive) co_return co_await release_reference(volume, hold);
+  watch_client(volume, hold.reference.client);
+  co_return kDone;
+}
+
+}  // namespace
+
+Task<> announce_change(Volume& volume, InodeId inode, std::function<bool()> is_cancelled) {
+  Announcement announcement = {inode};
+  if (const auto use = volume.state.inode_uses.find(inode.generation);
+      use != volume.state.inode_uses.end()) {
+    const std::vector<Address>& addresses = use->second.reference_addresses;
+    announcement.addresses.insert(addresses.begin(), addresses.end());
+    for (const Hold& hold : use->second.holds) announcement.addresses.insert(hold.stored.address);
+  }
+  Duration wait_duration = {};
+  Duration next_check = kLivenessCheckInterval;
+  while (!is_cancelled()) {
+    const auto holds = co_await advance_announcement(volume, announcement).capture();
+    if (holds.ok() && holds->empty()) break;
+    if (holds.ok() && wait_duration >= next_check) {
+      next_check = wait_duration + kLivenessCheckInterval;
+      for (const StoredReference& hold : *holds)
+        volume.state.tasks.start(hold.reference.token | kMinNonce, release_if_expired(volume, hold));
+    }
+    const Duration delay =
+        holds.ok() ? std::clamp(wait_duration / kWaitDivisor, kMinPollDelay, kMaxPollDelay)
+                   : kErrorDelay;
+    co_await volume.durable_channel.sleep_for(delay);
+    wait_duration += delay;
+  }
+  co_return kDone;
+}
+
+Task<ChangeNotice> read_change_notice(Volume& volume, InodeId id) {
+  const auto use = volume.state.inode_uses.find(id.generation);
+  if (use == volume.state.inode_uses.end() || use->second.holds.empty())
+    co_return make_errno(ENOENT, "this client has no hold on inode_number={}", id.number);
+  ChangeNotice notice = {.hold = use->second.holds.back().stored};
+  Minitransaction items;
+  items.read(id.get_node_id(), get_offset(get_inode_address(id)), sizeof(Inode))
+      .read(id.get_node_id(), get_offset(notice.hold.address), kStateBytes);
+  const TransactionResult result =
+      co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  const auto inode = parse_bytes<Inode>(result.reads[0]);
+  if (!inode.matches(id)) co_return make_errno(ESTALE, "inode_number={} is freed", id.number);
+  notice.attributes = make_attributes(get_inode_address(id), inode);
+  const auto stored = parse_bytes<Reference>(result.reads[1]);
+  notice.has_lost_hold = !stored.has_same_owner(notice.hold.reference);
+  if (!notice.has_lost_hold) notice.hold.reference = stored;
+  co_return notice;
+}
+
+Task<> acknowledge_change_notice(Volume& volume, ChangeNotice notice) {
+  const StoredReference& hold = notice.hold;
+  Minitransaction items;
+  add_hold_compare(items, hold);
+  items.maximize(get_node_id(hold.address),
+                 get_offset(hold.address) + offsetof(Reference, last_offset),
+                 hold.reference.get_notice_count());
+  co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  co_return kDone;
+}
+
+}  // namespace minitx::fs

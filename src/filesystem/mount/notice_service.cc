@@ -1,0 +1,109 @@
+#include "mount/notice_service.h"
+
+#include <algorithm>
+
+namespace minitx::mount {
+namespace {
+
+// The interval is a fraction of the time since the last open or notice, because thousands of mounts
+// map the same libraries, which almost never change. It bounds the delay of another mount's update.
+constexpr int kAgeDivisor = 8;
+constexpr Duration kMinIntervalAfterOpen = std::chrono::milliseconds(10);
+constexpr Duration kMinIntervalAfterNotice = std::chrono::microseconds(500);
+constexpr Duration kMaxInterval = std::chrono::seconds(1);
+// A longer interval is left to poll_holds.
+constexpr Duration kMaxSleep = std::chrono::milliseconds(50);
+// FUSE_RELEASE follows the last FUSE_FLUSH within this time.
+constexpr Duration kReleaseTimeout = std::chrono::milliseconds(50);
+
+}  // namespace
+
+Task<> NoticeService::announce_change(Request& request, fs::InodeId inode,
+                                      NodePointer locked_node) {
+  if (locked_node) ++locked_node->announcement_count;
+  const std::function<bool()> is_cancelled = [&request] { return request.has_reply(); };
+  co_await context_.library.announce_change(inode, is_cancelled);
+  if (locked_node) --locked_node->announcement_count;
+  co_return kDone;
+}
+
+NoticeService::PollPointer NoticeService::find_or_add_poll(fs::InodeId inode) {
+  PollPointer& poll = polls_[inode.generation];
+  if (!poll) poll = std::make_shared<Poll>(Poll{inode, context_.clock.get_time()});
+  return poll;
+}
+
+void NoticeService::start_task(const PollPointer& poll) {
+  if (!std::exchange(poll->is_running, true))
+    context_.requests.start_background_task(run_polls(poll));
+}
+
+void NoticeService::start_polling(fs::InodeId inode) {
+  const PollPointer poll = find_or_add_poll(inode);
+  poll->activity_time = context_.clock.get_time();
+  if (!poll->is_running) poll->next_time = poll->activity_time + kMinIntervalAfterOpen;
+  start_task(poll);
+}
+
+void NoticeService::poll_holds() {
+  absl::erase_if(polls_, [this](const auto& entry) {
+    return !entry.second->is_running && !context_.library.has_hold(entry.second->inode);
+  });
+  // An inode without a handle has a hold too, if the kernel still knows it after its removal.
+  const Clock::Time now = context_.clock.get_time();
+  for (const fs::InodeId inode : context_.library.list_held_inodes()) {
+    if (inode.get_type() != S_IFREG) continue;
+    const PollPointer poll = find_or_add_poll(inode);
+    if (poll->next_time <= now + kMaxSleep) start_task(poll);
+  }
+}
+
+Task<> NoticeService::run_polls(PollPointer poll) {
+  Clock& clock = context_.clock;
+  while (poll->next_time <= clock.get_time() + kMaxSleep) {
+    if (poll->next_time > clock.get_time())
+      co_await clock.sleep_for(poll->next_time - clock.get_time());
+    if (context_.is_stopping || !context_.library.has_hold(poll->inode)) break;
+    (void)co_await poll_once(poll).capture();
+    const Clock::Time now = clock.get_time();
+    const Duration min_interval =
+        poll->has_got_notice ? kMinIntervalAfterNotice : kMinIntervalAfterOpen;
+    poll->next_time = now + std::clamp<Duration>((now - poll->activity_time) / kAgeDivisor,
+                                                 min_interval, kMaxInterval);
+  }
+  poll->is_running = false;
+  co_return kDone;
+}
+
+Task<> NoticeService::poll_once(PollPointer poll) {
+  const Clock::Time start_time = context_.clock.get_time();
+  const fs::ChangeNotice notice = co_await context_.library.read_change_notice(poll->inode);
+  const uint64_t nonce = notice.hold.reference.client.nonce;
+  const uint64_t previous_nonce = std::exchange(poll->client_nonce, nonce);
+  // No update waits for this mount between its expiry and its next hold.
+  const bool has_expired = notice.has_lost_hold || (previous_nonce != 0 && previous_nonce != nonce);
+  if (!notice.is_pending() && !has_expired) co_return kDone;
+  const Observation observed = {notice.attributes, start_time};
+  co_await correct_open_nodes(observed);
+  if (!notice.is_pending()) co_return kDone;
+  co_await context_.library.acknowledge_change_notice(notice);
+  poll->activity_time = context_.clock.get_time();
+  poll->has_got_notice = true;
+  co_return kDone;
+}
+
+Task<> NoticeService::correct_open_nodes(Observation observed) {
+  Clock& clock = context_.clock;
+  for (const NodePointer& node : context_.nodes.list_open_nodes(observed.attributes.inode)) {
+    // A correction uses the mount, and would make an umount after the last close fail.
+    const std::function<bool()> is_close_finished = [&] {
+      return node->handle_count != 1 || clock.get_time() >= node->flush_time + kReleaseTimeout;
+    };
+    co_await clock.wait_until(is_close_finished, kReleaseTimeout);
+    if (node->lookup_count > 0 && node->is_open())
+      co_await cache_.apply_notice(node, observed);
+  }
+  co_return kDone;
+}
+
+}  // namespace minitx::mount

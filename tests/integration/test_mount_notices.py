@@ -1,0 +1,84 @@
+"""An update returns only after the other mounts that have its file open have applied it."""
+
+import contextlib
+import fcntl
+import mmap
+import os
+import struct
+import termios
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+from local_cluster import wait_until
+from mounts import (
+    assert_io_error, mount_file_system, open_descriptor, pause_process, repeat_in_background,
+    requires_fuse, with_mount_modes,
+)
+from system_calls import read_kernel_size
+
+pytestmark = requires_fuse
+
+
+@with_mount_modes("default", "pid-namespace")
+@pytest.mark.parametrize("resize", [
+    pytest.param(lambda descriptor, size: os.pwrite(descriptor, b"x", size - 1), id="write"),
+    pytest.param(lambda descriptor, size: os.posix_fallocate(descriptor, 0, size), id="fallocate"),
+    pytest.param(os.ftruncate, id="ftruncate"),
+])
+def test_the_kernel_of_another_mount_has_each_size_at_once(file_paths, resize):
+    left, right = file_paths
+    with open_descriptor(left) as reader, open_descriptor(right, os.O_WRONLY) as writer:
+        for size in range(1000, 20000, 1000):
+            resize(writer, size)
+            assert struct.unpack("i", fcntl.ioctl(reader, termios.FIONREAD, bytes(4))) == (size,)
+            os.ftruncate(writer, size // 2)
+            assert read_kernel_size(reader) == size // 2
+
+
+def test_a_mount_that_opens_and_closes_writers_misses_no_size(file_paths):
+    """Each of those calls replaces the mount's hold on the file."""
+    left, right = file_paths
+    with (
+        open_descriptor(left) as reader,
+        open_descriptor(right, os.O_WRONLY | os.O_APPEND) as writer,
+        repeat_in_background(lambda _: os.close(os.open(left, os.O_WRONLY))),
+    ):
+        for size in range(1, 100):
+            os.write(writer, b"x")
+            assert read_kernel_size(reader) == size
+
+
+def test_a_write_waits_for_a_paused_mount(single_node, tmp_path):
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    with (
+        mount_file_system(single_node, left.parent, "--client-timeout", "1000s") as mount,
+        mount_file_system(single_node, right.parent),
+        contextlib.ExitStack() as stack,
+    ):
+        right.write_bytes(b"old")
+        reader = stack.enter_context(open_descriptor(left))
+        memory = stack.enter_context(mmap.mmap(reader, 0, mmap.MAP_PRIVATE))
+        assert memory[:] == b"old"
+        writer = stack.enter_context(open_descriptor(right, os.O_WRONLY))
+        executor = stack.enter_context(ThreadPoolExecutor(1))
+        with pause_process(mount.pid):
+            written = executor.submit(os.pwrite, writer, b"new", 0)
+            wait_until(lambda: right.read_bytes() == b"new", "the commit")
+            right.with_name("other").write_bytes(b"new")
+            assert not wait([written], timeout=0.5).done
+        assert written.result() == 3
+        assert memory[:] == b"new"
+
+
+def test_a_write_that_waits_for_a_paused_mount_fails_at_the_timeout(single_node, tmp_path):
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    with mount_file_system(single_node, left.parent, "--client-timeout", "1000s") as mount:
+        left.write_bytes(b"old")
+        with (
+            mount_file_system(single_node, right.parent, "--timeout", "5s"),
+            open_descriptor(left) as reader,
+            open_descriptor(right, os.O_WRONLY | os.O_APPEND) as writer,
+        ):
+            with pause_process(mount.pid):
+                assert_io_error(os.write, writer, b"new")
+            wait_until(lambda: read_kernel_size(reader) == 6, "the new size")
