@@ -454,12 +454,29 @@ def test_a_lock_is_free_after_its_close_beside_a_writer(mount_points, mount_inde
             fcntl.flock(other, fcntl.LOCK_UN)
 
 
-def test_a_write_of_another_mount_breaks_a_lease(file_paths):
-    left, right = file_paths
-    with open(left) as file:
+@pytest.mark.parametrize("uses_link", [False, True], ids=["another-mount", "hard-link"])
+def test_a_write_of_another_mount_breaks_a_lease(file_paths, uses_link):
+    left, other = file_paths
+    if uses_link:
+        other = left.with_name("link")
+        os.link(left, other)
+    with ThreadPoolExecutor(1) as writer, open(other, "wb", 0) as output, open(left) as file:
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        right.write_bytes(b"new")
+        written = writer.submit(output.write, b"new")
+        wait_until(lambda: written.done() or fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_UNLCK,
+                   "the break of the lease")
+        assert not wait([written], timeout=0.2).done
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        assert written.result() == 3
+
+
+def test_a_reader_of_another_mount_breaks_a_write_lease(file_paths):
+    left, right = file_paths
+    with open(left, "r+") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        right.read_bytes()
         lease_type = fcntl.fcntl(file, fcntl.F_GETLEASE)
     with expect_known_bug("PB5"):
-        assert lease_type == fcntl.F_UNLCK
+        assert lease_type == fcntl.F_RDLCK

@@ -197,6 +197,11 @@ Task<bool> FuseKernel::force_attributes(NodeLocation location) {
   return run_helper(std::move(location), send_empty_setattr, kHelperTimeout);
 }
 
+Task<bool> FuseKernel::break_leases(NodeLocation location) {
+  location.may_use_alias = false;  // As in invalidate_pages.
+  return run_helper(std::move(location), start_lease_break, kHelperTimeout);
+}
+
 Task<bool> FuseKernel::is_directory_unlocked(NodeLocation location) {
   return run_helper(std::move(location), probe_directory_lock, kDirectoryLockTimeout);
 }

@@ -80,6 +80,13 @@ FileDescriptor open_node(const MountLocation& mount, const NodeLocation& node) {
   return refers_to_node(file, mount.device_number, node.id) ? std::move(file) : FileDescriptor();
 }
 
+// Opens and closes the file of `descriptor`, and returns the error number or 0.
+int reopen_file(int descriptor, int access_mode) {
+  const std::string path = "/proc/thread-self/fd/" + std::to_string(descriptor);
+  const FileDescriptor file(open(path.c_str(), access_mode | O_NONBLOCK));
+  return file.is_open() ? 0 : errno;
+}
+
 }  // namespace
 
 bool run_on_node(const MountLocation& mount, const NodeLocation& node,
@@ -138,10 +145,9 @@ bool stat_until_applied(int descriptor) {
   return false;
 }
 
-bool drop_pages(int descriptor) {
-  const std::string path = "/proc/thread-self/fd/" + std::to_string(descriptor);
-  return FileDescriptor(open(path.c_str(), O_RDONLY | O_NONBLOCK)).is_open();
-}
+bool drop_pages(int descriptor) { return reopen_file(descriptor, O_RDONLY) == 0; }
+
+bool start_lease_break(int descriptor) { return reopen_file(descriptor, O_ACCMODE) == EWOULDBLOCK; }
 
 bool send_empty_setattr(int descriptor) {
   return fchownat(descriptor, "", -1, -1, AT_EMPTY_PATH) == 0;

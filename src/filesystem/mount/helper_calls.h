@@ -33,8 +33,11 @@ bool send_rename(const MountLocation& mount, const DentryRename& rename,
 
 // Requests the attributes until the kernel has applied a reply.
 bool stat_until_applied(int descriptor);
-// Opens the file. The reply to a helper lacks FOPEN_KEEP_CACHE.
+// Opens the file. The reply to this open lacks FOPEN_KEEP_CACHE.
 bool drop_pages(int descriptor);
+// Opens the file with O_ACCMODE, which breaks its leases but counts as no writer. Returns whether a
+// lease remains.
+bool start_lease_break(int descriptor);
 // Sends FUSE_SETATTR without a change.
 bool send_empty_setattr(int descriptor);
 // Looks up a name that is never cached, which needs a shared lock of the directory.

@@ -37,9 +37,9 @@ void dispatch(fuse_req_t handle, Service Server::*service,
 }
 
 // These two functions answer the request and return true if it opens or closes a file of a helper.
-bool serve_helper_open(fuse_req_t request) {
+bool serve_helper_open(fuse_req_t request, const fuse_file_info& file) {
   if (!is_helper_request(request)) return false;
-  send_fuse_reply(request, OpenReply{kHelperHandleId});
+  send_fuse_reply(request, OpenReply{.handle_id = kHelperHandleId, .keeps_pages = (file.flags & O_ACCMODE) == O_ACCMODE});
   return true;
 }
 
@@ -166,8 +166,8 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
 
 void add_directory_operations(fuse_lowlevel_ops& operations) {
   static constexpr auto kDirectories = &Server::directories;
-  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
-    if (serve_helper_open(request)) return;
+  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    if (serve_helper_open(request, *file)) return;
     dispatch(request, kDirectories, &DirectoryService::open_directory, node);
   };
   operations.readdir = [](fuse_req_t request, fuse_ino_t, size_t max_bytes, off_t offset,
@@ -184,7 +184,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   static constexpr auto kFiles = &Server::files;
   operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     get_session_data(request).kernel.record_open(request, node);
-    if (serve_helper_open(request)) return;
+    if (serve_helper_open(request, *file)) return;
     dispatch(request, kFiles, &FileService::open_file, node, file->flags);
   };
   operations.read = [](fuse_req_t request, fuse_ino_t node, size_t length, off_t offset,
