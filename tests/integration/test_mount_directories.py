@@ -112,6 +112,21 @@ def test_the_parent_of_a_directory_follows_a_move_by_another_mount(mount_points)
         assert os.readlink(f"/proc/self/fd/{inner}") == f"{left}/outer/parent/renamed/inner"
 
 
+@with_mount_modes("default", "pid-namespace")
+def test_the_parent_of_a_directory_follows_a_move_below_a_long_path(mount_points):
+    left, right = mount_points
+    (left / "moved").mkdir()
+    with contextlib.ExitStack() as stack:
+        moved = stack.enter_context(open_descriptor(left / "moved"))
+        parent = stack.enter_context(open_descriptor(right))
+        for _ in range(40):
+            os.mkdir("x" * 250, dir_fd=parent)
+            parent = os.open("x" * 250, os.O_RDONLY, dir_fd=parent)
+            stack.callback(os.close, parent)
+        os.rename(right / "moved", "moved", dst_dir_fd=parent)
+        assert os.stat("..", dir_fd=moved).st_ino == os.fstat(parent).st_ino
+
+
 def test_the_path_of_an_idle_directory_follows_a_move_by_another_mount(mount_points):
     left, right = mount_points
     (left / "old").mkdir()

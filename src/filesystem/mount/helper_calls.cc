@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <climits>
 #include <cstdio>
 #include <system_error>
 #include <thread>
@@ -51,6 +52,17 @@ bool refers_to_node(const FileDescriptor& file, dev_t device_number, FuseNodeId 
          handle == make_file_handle(node_id);
 }
 
+// Opens a path of any length with O_PATH. `resolve_flags` are those of openat2.
+FileDescriptor open_path(int directory, std::string_view path, uint64_t resolve_flags) {
+  const size_t length = path.size() < PATH_MAX ? path.size() : path.rfind('/', PATH_MAX - 1);
+  const std::string prefix(path.substr(0, length));
+  const open_how options = {.flags = O_PATH | O_NOFOLLOW, .resolve = resolve_flags};
+  FileDescriptor file(
+      static_cast<int>(syscall(SYS_openat2, directory, prefix.c_str(), &options, sizeof(options))));
+  if (!file.is_open() || prefix.size() == path.size()) return file;
+  return open_path(file.get(), path.substr(length + 1), resolve_flags);
+}
+
 FileDescriptor open_alias(const FileDescriptor& root, FuseNodeId node_id) {
   static std::atomic<uint64_t> last_serial_number = 0;
   // An attempt fails if that of another helper overtakes it.
@@ -74,7 +86,7 @@ FileDescriptor open_node(const MountLocation& mount, const NodeLocation& node) {
   FileHandle handle = make_file_handle(node.id);
   FileDescriptor file(open_by_handle_at(open_root.get(), view_file_handle(handle), O_PATH));
   if (file.is_open() || errno == ESTALE) return file;
-  file = FileDescriptor(openat(root.get(), node.path.c_str(), O_PATH | O_NOFOLLOW));
+  file = open_path(root.get(), node.path, 0);
   if (refers_to_node(file, mount.device_number, node.id)) return file;
   if (node.may_use_alias) file = open_alias(root, node.id);
   return refers_to_node(file, mount.device_number, node.id) ? std::move(file) : FileDescriptor();
@@ -107,9 +119,7 @@ bool run_on_node(const MountLocation& mount, const NodeLocation& node,
 PathState walk_path(const MountLocation& mount, const NodeLocation& node) {
   PathState state = PathState::kUnreachable;
   run_on_node(mount, {.id = kRootNodeId}, [&](int root) {
-    const open_how options = {.flags = O_PATH | O_NOFOLLOW, .resolve = RESOLVE_NO_XDEV};
-    const FileDescriptor file(
-        static_cast<int>(syscall(SYS_openat2, root, node.path.c_str(), &options, sizeof(options))));
+    const FileDescriptor file = open_path(root, node.path, RESOLVE_NO_XDEV);
     if (file.is_open() || errno == ESTALE || errno == ELOOP || errno == ENOENT) {
       const bool is_found = refers_to_node(file, mount.device_number, node.id);
       state = is_found ? PathState::kFound : PathState::kBusy;

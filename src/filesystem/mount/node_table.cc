@@ -1,6 +1,5 @@
 #include "mount/node_table.h"
 
-#include <climits>
 #include <utility>
 
 namespace minitx::mount {
@@ -44,7 +43,7 @@ std::vector<NodePointer> NodeTable::list_path_nodes(const Node& node) const {
   for (FuseNodeId id = node.id; id != kRootNodeId; id = path.back()->name.parent_id) {
     path.push_back(find_node(id));
     // Names from different times can form a cycle.
-    if (!path.back() || !has_name(*path.back()) || path.size() > PATH_MAX / 2) return {};
+    if (!path.back() || !has_name(*path.back()) || path.size() > nodes_.size()) return {};
   }
   absl::c_reverse(path);
   return path;
