@@ -69,6 +69,9 @@ class Client {
   virtual void schedule_callback(Duration delay, std::function<void()> callback) = 0;
   // Waits up to `timeout` for events and runs their callbacks. Requires !use_background_thread.
   virtual void poll(Duration timeout) = 0;
+
+  // Returns the id in cluster.toml, which each restore changes, or 0 if the client has no cluster.
+  virtual uint64_t get_cluster_id() { return 0; }
 };
 
 }  // namespace minitx

@@ -6,11 +6,12 @@ import os
 import re
 import shutil
 import struct
+import subprocess
 from pathlib import Path
 
 import pytest
 from local_cluster import (
-    MINITX, kill_process, list_replicas, run_in_background, run_minitx, wait_until,
+    BUILD_DIRECTORY, MINITX, kill_process, list_replicas, run_in_background, run_minitx, wait_until,
 )
 from loopback_hosts import reserve_hosts
 from mounts import mount_file_system, requires_fuse
@@ -163,6 +164,26 @@ def test_file_system_is_consistent_after_a_restore(
         cluster.run("backup", "--output", backup_directory)
         assert bench.poll() is None
     restore_cluster(backup_directory, replica_count).run("fs", "check")
+
+
+def test_pools_of_a_restored_cluster_need_a_confirmation(
+    start_cluster, backup_directory, restore_cluster, tmp_path
+):
+    def run_example(cluster, *arguments):
+        command = [BUILD_DIRECTORY / "examples/external_files", cluster.cluster_file, disk]
+        return subprocess.run([*command, *arguments], input=b"frame", capture_output=True)
+
+    old, disk = start_cluster(node_count=1, replica_count=1), tmp_path / "disk"
+    disk.write_bytes(bytes(4096))
+    old.run("fs", "pool", "create", "disk", "--size", 4096, "--block-size", 4096)
+    assert run_example(old, "put", "disk", "file").returncode == 0
+    old.run("backup", "--output", backup_directory)
+    restored = restore_cluster(backup_directory)
+    refused = run_example(restored, "get", "file")
+    assert refused.returncode != 0 and b"confirm-disks" in refused.stderr
+    restored.run("fs", "check")
+    restored.run("fs", "pool", "confirm-disks")
+    assert run_example(restored, "get", "file").stdout == b"frame"
 
 
 def count_commits(cluster):

@@ -95,6 +95,9 @@ class FileSystem {
   // Fails with EBUSY if a block is in use. If one is allocated during the call, or the caller dies,
   // the pool can stay closing or closed, until a later call removes it.
   Task<> remove_pool(std::string name);
+  // After a restore or salvage, map_extents and allocate_extent fail with ENOTRECOVERABLE until any
+  // client calls this. Precondition: the disks of all pools have the bytes of each remaining file.
+  Task<> confirm_pool_disks();
 
   // These six need an external file, on which read, write, append, allocate_blocks, allocate_bytes
   // and free_blocks fail with EREMOTE. See CreateOptions::pool.

@@ -37,6 +37,7 @@ class OwningClient final : public Client {
     // The copy keeps the state alive if a callback destroys this client.
     log_ignored_call(std::shared_ptr(client_)->poll(timeout));
   }
+  uint64_t get_cluster_id() override { return client_->get_cluster_id(); }
 
  private:
   const std::shared_ptr<SharedClient> client_;

@@ -47,6 +47,7 @@ Status SharedClient::start_coordinator(const ClusterConfig& config, Duration tim
   auto network = create_process_network(driver_->get_loop(), config, Credential::kClient);
   if (!network.ok()) return network.status();
   network_ = *std::move(network);
+  cluster_id_ = config.cluster_id;
   driver_->get_loop().read_clock();
   coordinator_ = std::make_unique<Coordinator>(config, driver_->get_loop(), *network_);
   Status result;

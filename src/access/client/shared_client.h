@@ -24,6 +24,7 @@ class SharedClient {
   // Closes the sessions and the connections. Idempotent.
   void close();
 
+  ClusterId get_cluster_id() const { return cluster_id_; }
   // True in the child of a fork.
   bool is_inherited() const;
   // Takes the mutex. Fails with kFailedPrecondition after close, and in the child of a fork.
@@ -50,6 +51,7 @@ class SharedClient {
   Status start_coordinator(const ClusterConfig& config, Duration timeout);
 
   const std::shared_ptr<LoopDriver> driver_;
+  ClusterId cluster_id_ = 0;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Coordinator> coordinator_;  // Null once closed.
   absl::flat_hash_set<ClientSession*> sessions_;

@@ -34,6 +34,7 @@ Task<ExtentAllocation> store_allocation(Transaction& transaction, InodeId id, ui
   static const HostName kHostName = read_host_name();
   if (length == 0) co_return make_errno(EINVAL, "cannot allocate length=0");
   Volume& volume = transaction.get_volume();
+  co_await check_pool_cluster_id(volume);
   const Inode inode = co_await load_external_file(transaction, id);
   const ExtentRoot root = get_extent_root(inode);
   // The allocation would count as abandoned if a rollback undid the client's record.

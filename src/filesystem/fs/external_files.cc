@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxFreedExtentCount = 256;
 
 Task<ExtentMap> read_extent_map(Transaction& transaction, InodeId id, ByteRange range) {
+  co_await check_pool_cluster_id(transaction.get_volume());
   const Inode cached = co_await load_external_file(transaction, id);
   ExtentTree tree(transaction, id, cached);
   const ExtentTree::Entries entries = co_await tree.find_extents(range, kMaxMappedExtentCount);

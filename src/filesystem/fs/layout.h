@@ -84,6 +84,9 @@ struct Superblock {
   uint64_t has_version_1_inodes = 0;
   // This is all zeros until the first external pool is created. See pool_format.h.
   InodeId pool_directory;
+  // The cluster whose metadata matches the pools' disks. It is 0 before the first pool, and until
+  // a release after 0.5.0 opens the file system.
+  uint64_t pool_cluster_id = 0;
 };
 
 // A block pointer is 0 for a hole, or an Address. kUnwrittenFlag marks a block that reads as zeros.

@@ -41,6 +41,8 @@ Task<InodeId> store_pool_directory(Transaction& transaction) {
   transaction.create(address, view_bytes(inode));
   const InodeId directory = make_inode_id(address, inode.generation);
   transaction.write_uncached(kPoolDirectoryField, view_bytes(directory));
+  transaction.write_uncached(kSuperblockAddress + offsetof(Superblock, pool_cluster_id),
+                             view_bytes(volume.channel.get_client().get_cluster_id()));
   transaction.require_durable_result();
   co_await transaction.commit();
   co_return directory;
@@ -222,6 +224,12 @@ Task<Pool> FileSystem::find_pool(std::string name) {
 }
 
 Task<std::vector<Pool>> FileSystem::list_pools() { return read_pools(*volume_); }
+
+Task<> FileSystem::confirm_pool_disks() {
+  const InodeId directory = co_await read_pool_directory(*volume_);
+  if (directory != InodeId()) co_await store_pool_cluster_id(*volume_);
+  co_return kDone;
+}
 
 Task<PoolUsage> FileSystem::get_pool_usage(PoolId pool) {
   const PoolGeometry geometry = co_await find_pool_geometry(*volume_, pool);

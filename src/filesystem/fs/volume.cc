@@ -95,6 +95,11 @@ Task<> load_superblock(Volume& volume) {
   co_await volume.free_space.load_summary();
   if (superblock.version < kFormatVersion)
     co_await raise_format_version(volume.channel, superblock);
+  volume.pool_cluster_id = superblock.pool_cluster_id;
+  if (superblock.pool_directory != InodeId() && superblock.pool_cluster_id == 0 &&
+      volume.channel.get_client().get_cluster_id() != 0) {
+    co_await store_pool_cluster_id(volume);
+  }
   co_return kDone;
 }
 
@@ -102,6 +107,30 @@ Task<Superblock> read_superblock(Channel& channel) {
   const Bytes bytes =
       co_await channel.read(kSuperblockAddress, sizeof(Superblock), channel.make_deadline());
   co_return parse_bytes<Superblock>(bytes);
+}
+
+Task<> store_pool_cluster_id(Volume& volume) {
+  const uint64_t cluster_id = volume.channel.get_client().get_cluster_id();
+  Minitransaction items;
+  items.write(0, kSuperblockAddress + offsetof(Superblock, pool_cluster_id), view_bytes(cluster_id));
+  co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
+  volume.pool_cluster_id = cluster_id;
+  co_return kDone;
+}
+
+Task<> check_pool_cluster_id(Volume& volume) {
+  // 0 means that the first pool is newer than this client's connection to the cluster.
+  if (volume.pool_cluster_id == 0) co_return kDone;
+  const uint64_t cluster_id = volume.channel.get_client().get_cluster_id();
+  if (volume.pool_cluster_id == cluster_id) co_return kDone;
+  const Superblock superblock = co_await read_superblock(volume.durable_channel);
+  volume.pool_cluster_id = superblock.pool_cluster_id;
+  if (volume.pool_cluster_id == cluster_id) co_return kDone;
+  co_return make_errno(ENOTRECOVERABLE,
+                       "the file system was restored, so the blocks of its pools may have been "
+                       "reused; restore the pools' disks to the same moment, and then run `minitx "
+                       "fs pool confirm-disks`: cluster_id={:016x} pool_cluster_id={:016x}",
+                       cluster_id, volume.pool_cluster_id);
 }
 
 Task<> require_feature(Volume& volume, uint64_t feature, Deadline deadline) {

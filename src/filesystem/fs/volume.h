@@ -41,6 +41,8 @@ struct Volume {
   InodeId root;
   // These bits of Superblock::required_features are known to be durable.
   uint64_t stored_features = 0;
+  // The last read of Superblock::pool_cluster_id.
+  uint64_t pool_cluster_id = 0;
   std::mt19937_64 random;
   Cache cache;
   Channel channel;
@@ -61,6 +63,10 @@ struct Volume {
 // earlier format version.
 Task<> load_superblock(Volume& volume);
 Task<Superblock> read_superblock(Channel& channel);
+// Sets Superblock::pool_cluster_id durably to the id of the client's cluster.
+Task<> store_pool_cluster_id(Volume& volume);
+// Fails with ENOTRECOVERABLE if the pools' disks may have changed since the metadata was backed up.
+Task<> check_pool_cluster_id(Volume& volume);
 // Sets a bit of Superblock::required_features durably. Must precede each use of that feature.
 Task<> require_feature(Volume& volume, uint64_t feature, Deadline deadline);
 

@@ -58,6 +58,10 @@ Status remove_pool(const PoolOptions& options, fs::FileSystem& file_system) {
   return run_task(file_system, file_system.remove_pool(options.name)).status();
 }
 
+Status confirm_disks(const PoolOptions& /*options*/, fs::FileSystem& file_system) {
+  return run_task(file_system, file_system.confirm_pool_disks()).status();
+}
+
 Status list_pools(const PoolOptions& options, fs::FileSystem& file_system) {
   MINITX_ASSIGN_OR_RETURN(const auto pools, run_task(file_system, file_system.list_pools()));
   constexpr std::string_view kRow = "{:>10} {:>10} {:>10} {:>10}  {}{}\n";
@@ -206,6 +210,10 @@ void register_fs_pool_commands(CLI::App& parent) {
   add_size_option(create, "--block-size", options->block_bytes, "A power of 2 from 512 to 1GiB");
   add_json_flag(add_command(pool, "list", "Print the size and usage of each pool", list_pools));
   add_name(add_command(pool, "remove", "Remove a pool that has no block in use", remove_pool));
+  add_command(pool, "confirm-disks",
+              "Allow the use of the pools after a restore. First restore their disks to the moment "
+              "of the backup",
+              confirm_disks);
   add_json_flag(add_name(add_command(
       pool, "unpublished", "Print the clients that have allocated blocks and not published them",
       list_unpublished)));

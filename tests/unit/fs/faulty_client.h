@@ -20,6 +20,7 @@ class FaultyClient : public Client {
     return cluster_.get_node_size(node_id);
   }
   FailureEpoch get_failure_epoch() override { return cluster_.get_failure_epoch(); }
+  uint64_t get_cluster_id() override { return cluster_.get_cluster_id(); }
   void schedule_callback(Duration delay, std::function<void()> callback) override {
     cluster_.schedule_callback(delay, std::move(callback));
   }

@@ -22,6 +22,7 @@ class MemoryCluster : public Client {
   uint32_t get_node_count() override { return nodes_.size(); }
   StatusOr<uint64_t> get_node_size(NodeId node_id) override { return nodes_[node_id].size; }
   FailureEpoch get_failure_epoch() override { return failure_epoch_; }
+  uint64_t get_cluster_id() override { return cluster_id; }
   void schedule_callback(Duration delay, std::function<void()> callback) override;
   // Runs one event, or else advances the clock to the next timer.
   void poll(Duration timeout) override;
@@ -38,6 +39,8 @@ class MemoryCluster : public Client {
   void save_state() { saved_nodes_ = nodes_; }
   void roll_back();
 
+  // A restore changes this.
+  uint64_t cluster_id = 1;
   // Each durable result implies save_state.
   bool saves_durable_results = false;
   // The probabilities that a minitransaction fails with kAborted, or with kOutcomeUnknown.

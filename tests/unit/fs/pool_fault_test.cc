@@ -430,8 +430,22 @@ TEST_F(PoolFaultTest, ARestoredFileMapsNoReusedBlock) {
   ASSERT_EQ(run_task(write_extents(*fs_, create_external_file("other", pool), 0, kBlock)),
             pool_offset);
   cluster_.roll_back();
-  const bool is_mapped = fs_->wait(start_process()->map_extents(file)).ok();
-  EXPECT_KNOWN_BUG("POOL1", EXPECT_FALSE(is_mapped));
+  ++cluster_.cluster_id;
+  const Process& restored = start_process();
+  EXPECT_EQ(fs_->wait(restored->map_extents(file)).error().number, ENOTRECOVERABLE);
+  EXPECT_EQ(fs_->wait(restored->allocate_extent(file, kBlock)).error().number, ENOTRECOVERABLE);
+  run_task(start_process()->confirm_pool_disks());
+  EXPECT_EQ(run_task(restored->map_extents(file)).extents.at(0).pool_offset, pool_offset);
+}
+
+TEST_F(PoolFaultTest, ThePoolsOfAnEarlierReleaseBelongToTheClusterOfTheFirstOpen) {
+  const InodeId file = create_external_file("small", run_task(fs_->create_pool("small", kBlock, kBlock)));
+  Minitransaction items;
+  items.write(0, kSuperblockAddress + offsetof(Superblock, pool_cluster_id), view_bytes(uint64_t{0}));
+  cluster_.execute_now(items);
+  EXPECT_TRUE(fs_->wait(start_process()->map_extents(file)).ok());
+  ++cluster_.cluster_id;
+  EXPECT_EQ(fs_->wait(start_process()->map_extents(file)).error().number, ENOTRECOVERABLE);
 }
 
 }  // namespace
