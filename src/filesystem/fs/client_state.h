@@ -111,6 +111,7 @@ struct ClientState {
   // Returns the record that this client's locks and fences belong to.
   ClientId get_lock_id() const { return separate_lock_id.value_or(id); }
   bool owns_record(ClientId client) const { return client == id || client == separate_lock_id; }
+  bool has_overdue_record() const { return id != ClientId() && id.nonce == overdue_nonce; }
   bool has_granted_lock() const {
     return std::ranges::any_of(locks,
                                [](const auto& entry) { return !entry.second.ranges.empty(); });
@@ -121,8 +122,11 @@ struct ClientState {
   ClientId durable_id;
   // The nonces of this client's expired records. Its allocations outlive those.
   absl::flat_hash_set<uint64_t> expired_nonces;
-  // A second record, created by a lock call while the node of the first one was unavailable.
+  // A second record, created by a lock call while the node of the first one was unavailable, or
+  // left by replace_overdue_record.
   std::optional<ClientId> separate_lock_id;
+  // The nonce of `id` while its heartbeat is overdue. Others may then expire that record unnoticed.
+  uint64_t overdue_nonce = 0;
   // True once a MountInterface exists, whose writes need gap maps.
   bool is_mount = false;
   // See MountInterface::accept_change_notices.

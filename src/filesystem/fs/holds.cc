@@ -180,6 +180,9 @@ Task<> end_use(Volume& volume, InodeId inode, uint64_t InodeUse::*count,
 Task<> count_open(Volume& volume, InodeId inode, CheckedOpen* open) {
   const Deadline deadline = volume.channel.make_deadline();
   if (inode.get_type() == 0) co_return make_errno(ESTALE, "invalid inode: number={}", inode.number);
+  // A nested open must not rely on a hold of such a record either.
+  if (volume.state.has_overdue_record() && volume.state.held_generations.contains(inode.generation))
+    co_await replace_overdue_record(volume, inode.get_node_id(), deadline);
   const OpenAccess access = open != nullptr ? open->options.access : OpenAccess::kRead;
   InodeUse& use = get_inode_use(volume, inode);
   if (get_execution_weight(use.get_hold_kind()) * get_execution_weight(get_hold_kind(access)) < 0) {

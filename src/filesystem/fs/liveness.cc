@@ -100,11 +100,28 @@ Task<> clear_fenced_nodes(Volume& volume, ClientId id) {
   co_return kDone;
 }
 
+// Sets ClientState::overdue_nonce within 80% of the client timeout after the last heartbeat.
+Task<> detect_overdue_heartbeats(Volume& volume, ClientId id,
+                                 std::shared_ptr<uint64_t> success_count) {
+  while (volume.state.id == id) {
+    const uint64_t previous_count = *success_count;
+    co_await volume.durable_channel.sleep_for(2 * volume.options.client_timeout /
+                                              kHeartbeatsPerTimeout);
+    if (volume.state.id == id && *success_count == previous_count)
+      volume.state.overdue_nonce = id.nonce;
+  }
+  co_return kDone;
+}
+
 Task<> send_heartbeats(Volume& volume, ClientId id) {
+  const auto success_count = std::make_shared<uint64_t>(0);
+  volume.state.tasks.start(id.nonce ^ 3, detect_overdue_heartbeats(volume, id, success_count));
   while (volume.state.owns_record(id)) {
     co_await volume.durable_channel.sleep_for(volume.options.client_timeout /
                                               kHeartbeatsPerTimeout);
-    (void)co_await raise_heartbeat_count(volume, id).capture();
+    const Result<> raised = co_await raise_heartbeat_count(volume, id).capture();
+    if (raised.ok()) ++*success_count;
+    if (raised.ok() && volume.state.overdue_nonce == id.nonce) volume.state.overdue_nonce = 0;
     (void)co_await clear_fenced_nodes(volume, id).capture();
   }
   co_return kDone;
@@ -135,6 +152,12 @@ Task<ClientId> run_record_creation(Volume& volume, NodeId node_id, Deadline dead
 void start_heartbeats(Volume& volume, ClientId id) {
   // The sweeper may have found the record first, and started a watcher with the key `id.nonce`.
   volume.state.tasks.start(id.nonce ^ 1, send_heartbeats(volume, id));
+}
+
+void adopt_record(Volume& volume, ClientId id) {
+  volume.state.id = id;
+  if (volume.options.ack == Acknowledgment::kDurable) volume.state.durable_id = id;
+  start_heartbeats(volume, id);
 }
 
 // Makes one attempt, because a wrong `false` costs only a separate record.
@@ -220,9 +243,31 @@ Task<> read_fence(Volume& volume, NodeId node_id, Deadline deadline) {
 
 }  // namespace
 
+Task<> replace_overdue_record(Volume& volume, NodeId node_id, Deadline deadline) {
+  ClientState& state = volume.state;
+  const ClientId old_id = state.id;
+  if (!state.has_overdue_record() || get_node_id(old_id.address) == node_id) co_return kDone;
+  const bool is_available = co_await probe_record(volume, old_id);
+  if (is_available) co_return kDone;
+  const KeyedMutex::Guard guard = co_await state.registration_mutex.acquire(node_id);
+  if (state.id != old_id) co_return kDone;
+  const ClientId id = co_await run_record_creation(volume, node_id, deadline);
+  if (state.id != old_id) {
+    volume.channel.start_background_task(id.nonce, remove_own_record(volume, id));
+    co_return kDone;
+  }
+  state.separate_lock_id = state.get_lock_id();
+  state.expired_nonces.insert(old_id.nonce);
+  ++state.hold_epoch;
+  adopt_record(volume, id);
+  request_repair(volume);
+  co_return kDone;
+}
+
 Task<ClientId> register_client(Volume& volume, NodeId node_id, Deadline deadline) {
   constexpr Duration kPollDelay = std::chrono::milliseconds(1);
   ClientState& state = volume.state;
+  if (state.has_overdue_record()) co_await replace_overdue_record(volume, node_id, deadline);
   // Concurrent calls share one registration, unless its node does not answer.
   for (Duration waited = {};
        state.id == ClientId() && state.registration_count > 0 && waited < kProbeTimeout;
@@ -239,9 +284,7 @@ Task<ClientId> register_client(Volume& volume, NodeId node_id, Deadline deadline
     volume.channel.start_background_task(id.nonce, remove_own_record(volume, id));
     co_return state.id;
   }
-  state.id = id;
-  if (volume.options.ack == Acknowledgment::kDurable) state.durable_id = id;
-  start_heartbeats(volume, id);
+  adopt_record(volume, id);
   co_return id;
 }
 

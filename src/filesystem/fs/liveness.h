@@ -14,6 +14,9 @@ namespace minitx::fs {
 // Returns this client's id. If it has none, creates its record on `node_id`. A rollback can undo
 // that before the client's first lock, which has the effect of an expiry.
 Task<ClientId> register_client(Volume& volume, NodeId node_id, Deadline deadline);
+// If this client's heartbeat is overdue and the node of its record does not answer, gives its holds
+// a new record on `node_id`, as after an expiry. Its locks keep their record.
+Task<> replace_overdue_record(Volume& volume, NodeId node_id, Deadline deadline);
 // Like register_client, but no rollback undoes the record.
 Task<ClientId> register_client_durably(Volume& volume, NodeId node_id, Deadline deadline);
 // Like register_client, for a lock on `node_id`. If the client has no lock and the node of its

@@ -1,5 +1,6 @@
 #include "faulty_client.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace minitx::fs {
@@ -15,6 +16,15 @@ class FaultyClient::FaultySession : public Session {
     if (client_.is_killed()) {
       client_.schedule_callback({}, bind_to_session([callback] {
                                   callback({.status = {StatusCode::kInvalidArgument, "killed"}});
+                                }));
+      return 0;
+    }
+    const auto is_unreachable = [this](const Minitransaction::Item& item) {
+      return client_.unreachable_node_ids.contains(item.node_id);
+    };
+    if (std::ranges::any_of(items.get_items(), is_unreachable)) {
+      client_.schedule_callback(std::chrono::milliseconds(10), bind_to_session([callback] {
+                                  callback({.status = {StatusCode::kAborted, "unreachable"}});
                                 }));
       return 0;
     }

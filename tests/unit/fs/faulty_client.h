@@ -35,6 +35,8 @@ class FaultyClient : public Client {
 
   // The last nodes, which this client has not heard of.
   uint32_t unknown_node_count = 0;
+  // A minitransaction of this client with an item on one of these fails with kAborted.
+  std::set<NodeId> unreachable_node_ids;
   // No query of an unknown outcome gets an answer.
   bool drops_outcome_queries = false;
   // Is called for each minitransaction that is sent.

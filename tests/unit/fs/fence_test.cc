@@ -86,6 +86,46 @@ TEST_F(UnavailableRecordTest, ALockCallDelaysNoOtherOperation) {
 
 TEST_F(UnavailableRecordTest, ALockNeedsNoNodeButThatOfItsFile) { EXPECT_TRUE(is_locked_); }
 
+// `holder_` has been expired, which it cannot learn, because it cannot reach the node of its record.
+class UnreachableRecordTest : public ProcessFixture {
+ protected:
+  UnreachableRecordTest() {
+    run_task(holder_->create(root_, "open", {.node_id = 1, .opens_inode = true}));
+    run_task(holder_->open_inode(nested_));
+    holder_.client.unreachable_node_ids = {1};
+    cluster_.run_for(kRecoveryTime);
+  }
+
+  void expect_file_to_outlive_its_name(const std::string& name, InodeId file) {
+    run_task(fs_->unlink(root_, name));
+    run_task(fs_->reclaim_abandoned());
+    EXPECT_EQ(get_errno(holder_->get_attributes(file)), 0);
+    holder_.client.unreachable_node_ids.clear();
+    cluster_.run_for(kRecoveryTime);
+    EXPECT_EQ(get_errno(holder_->get_attributes(file)), 0);
+    expect_consistent();
+  }
+
+  Process& holder_ = start_process();
+  const InodeId nested_ = create_file(root_, "nested");
+};
+
+TEST_F(UnreachableRecordTest, AnOpenKeepsItsFile) {
+  const InodeId file = create_file(root_, "file");
+  run_task(holder_->open_inode(file));
+  expect_file_to_outlive_its_name("file", file);
+}
+
+TEST_F(UnreachableRecordTest, ANestedOpenKeepsItsFile) {
+  run_task(holder_->open_inode(nested_));
+  expect_file_to_outlive_its_name("nested", nested_);
+}
+
+TEST_F(UnreachableRecordTest, ACreationKeepsItsFile) {
+  const InodeId file = run_task(holder_->create(root_, "file", {.opens_inode = true})).inode;
+  expect_file_to_outlive_its_name("file", file);
+}
+
 // The first record of `holder_` is on node 1, which was stopped before it took a lock on node 0.
 class LockRecordTest : public ProcessFixture {
  protected:
