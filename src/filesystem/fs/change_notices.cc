@@ -26,6 +26,7 @@ using AddressSet = absl::btree_set<Address>;
 // Some references of an inode, as of one instant.
 struct ReferenceSnapshot {
   std::vector<StoredReference> references;
+  uint32_t update_count = 0;
   bool is_complete = false;
 };
 
@@ -36,8 +37,10 @@ struct Announcement {
   AddressSet addresses;
   // The nonces of the clients that have yet to acknowledge. Unset before the first search.
   std::optional<absl::flat_hash_set<uint64_t>> awaited_nonces;
-  // By token: the notice count of a hold after this announcement has raised it.
-  absl::flat_hash_map<uint64_t, uint64_t> notice_counts;
+  // The Inode::update_count of the first search.
+  uint32_t update_count = 0;
+  // The tokens of the holds whose notice counts this announcement has raised.
+  absl::flat_hash_set<uint64_t> notified_tokens;
 };
 
 // Adds the references of the inode among `records`, which start at `address`.
@@ -69,7 +72,7 @@ Task<ReferenceSnapshot> read_references(Volume& volume, InodeId id, const Addres
   const TransactionResult result =
       co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
   const auto inode = parse_bytes<Inode>(result.reads[0]);
-  ReferenceSnapshot snapshot = {.is_complete = true};
+  ReferenceSnapshot snapshot = {.update_count = inode.update_count, .is_complete = true};
   if (!inode.matches(id)) co_return snapshot;
   for (size_t index = 1; index < read_addresses.size(); ++index)
     collect_references(id, read_addresses[index], result.reads[index], snapshot.references);
@@ -78,8 +81,7 @@ Task<ReferenceSnapshot> read_references(Volume& volume, InodeId id, const Addres
 }
 
 // Returns the references of the inode, and leaves their addresses in `addresses`.
-Task<std::vector<StoredReference>> find_references(Volume& volume, InodeId id,
-                                                   AddressSet& addresses) {
+Task<ReferenceSnapshot> find_references(Volume& volume, InodeId id, AddressSet& addresses) {
   ReferenceSnapshot snapshot = co_await read_references(volume, id, addresses, false);
   if (!snapshot.is_complete) snapshot = co_await read_references(volume, id, addresses, true);
   const StateRecordVisitor add_address = [&](Address address, ByteView record) {
@@ -95,7 +97,7 @@ Task<std::vector<StoredReference>> find_references(Volume& volume, InodeId id,
       use != volume.state.inode_uses.end()) {
     use->second.reference_addresses.assign(addresses.begin(), addresses.end());
   }
-  co_return std::move(snapshot.references);
+  co_return snapshot;
 }
 
 void add_hold_compare(Minitransaction& items, const StoredReference& hold) {
@@ -110,18 +112,16 @@ Task<> send_notices(Volume& volume, Announcement& announcement,
   Minitransaction items;
   std::vector<uint64_t> tokens;
   for (const StoredReference& hold : holds) {
-    if (announcement.notice_counts.contains(hold.reference.token)) continue;
+    if (announcement.notified_tokens.contains(hold.reference.token)) continue;
     const uint64_t offset = get_offset(hold.address) + offsetof(Reference, first_offset);
     add_hold_compare(items, hold);
-    items.read(node_id, offset, sizeof(uint64_t)).add(node_id, offset, 1);
+    items.add(node_id, offset, 1);
     tokens.push_back(hold.reference.token);
   }
   if (tokens.empty()) co_return kDone;
   const TransactionResult result =
       co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
-  if (!result.committed) co_return kDone;
-  for (size_t index = 0; index < tokens.size(); ++index)
-    announcement.notice_counts[tokens[index]] = parse_bytes<uint64_t>(result.reads[index]) + 1;
+  if (result.committed) announcement.notified_tokens.insert(tokens.begin(), tokens.end());
   co_return kDone;
 }
 
@@ -129,8 +129,10 @@ Task<> send_notices(Volume& volume, Announcement& announcement,
 // one has just been released.
 Task<std::vector<StoredReference>> advance_announcement(Volume& volume,
                                                         Announcement& announcement) {
-  std::vector<StoredReference> holds =
+  ReferenceSnapshot snapshot =
       co_await find_references(volume, announcement.inode, announcement.addresses);
+  if (!announcement.awaited_nonces) announcement.update_count = snapshot.update_count;
+  std::vector<StoredReference> holds = std::move(snapshot.references);
   std::erase_if(holds, [&](const StoredReference& hold) {
     return !hold.reference.accepts_notices() || volume.state.owns_record(hold.reference.client);
   });
@@ -143,9 +145,9 @@ Task<std::vector<StoredReference>> advance_announcement(Volume& volume,
       nonces.insert(nonce);
   }
   for (const StoredReference& hold : holds) {
-    const auto count = announcement.notice_counts.find(hold.reference.token);
-    if (count != announcement.notice_counts.end() &&
-        hold.reference.get_acknowledged_count() >= count->second) {
+    // The counts wrap around, so a hold's count must lie between the first and the current one.
+    if (hold.reference.get_applied_update_count() - announcement.update_count <=
+        snapshot.update_count - announcement.update_count) {
       nonces.erase(hold.reference.client.nonce);
     }
   }
@@ -183,7 +185,8 @@ Task<> announce_change(Volume& volume, InodeId inode, std::function<bool()> is_c
     if (holds.ok() && wait_duration >= next_check) {
       next_check = wait_duration + kLivenessCheckInterval;
       for (const StoredReference& hold : *holds)
-        volume.state.tasks.start(hold.reference.token | kMinNonce, release_if_expired(volume, hold));
+        volume.state.tasks.start(hold.reference.token | kMinNonce,
+                                 release_if_expired(volume, hold));
     }
     const Duration delay =
         holds.ok() ? std::clamp(wait_duration / kWaitDivisor, kMinPollDelay, kMaxPollDelay)
@@ -214,12 +217,19 @@ Task<ChangeNotice> read_change_notice(Volume& volume, InodeId id) {
 }
 
 Task<> acknowledge_change_notice(Volume& volume, ChangeNotice notice) {
-  const StoredReference& hold = notice.hold;
+  const auto use = volume.state.inode_uses.find(notice.attributes.inode.generation);
+  if (use == volume.state.inode_uses.end() || use->second.holds.empty()) co_return kDone;
+  use->second.applied_update_count = notice.attributes.update_count;
+  // Opens and closes can replace the hold faster than a notice is applied.
+  const StoredReference& hold = use->second.holds.back().stored;
+  const std::array counts = {notice.attributes.update_count,
+                             notice.hold.reference.get_notice_count()};
+  const size_t count = hold.reference.has_same_owner(notice.hold.reference) ? 2 : 1;
   Minitransaction items;
   add_hold_compare(items, hold);
-  items.maximize(get_node_id(hold.address),
-                 get_offset(hold.address) + offsetof(Reference, last_offset),
-                 hold.reference.get_notice_count());
+  items.write(get_node_id(hold.address),
+              get_offset(hold.address) + offsetof(Reference, last_offset),
+              view_bytes(counts).substr(0, count * sizeof(uint32_t)));
   co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
   co_return kDone;
 }

@@ -1,9 +1,9 @@
 // Lets a mount wait until the other mounts that have a file open have seen its update.
 //
-// A mount's hold has two counters. After its commit, the updater finds the holds of the inode and
-// raises their notice counts. The owner of a hold polls that count together with the inode, applies
-// the attributes, and then stores the count as acknowledged. The wait for a client also ends with
-// its last hold, and with its expiry. journal/mount-change-notices.md has the alternatives.
+// After its commit, the updater finds the mounts' holds on the inode and raises their notice
+// counts. The owner of a hold polls that count together with the inode, applies the attributes, and
+// then stores their update count in its hold. The wait for a client also ends with its last hold,
+// and with its expiry. journal/mount-change-notices.md has the alternatives.
 #pragma once
 
 #include "fs/volume.h"

@@ -46,13 +46,16 @@ Task<> check_nested_open(Transaction& transaction, InodeId id, CheckedOpen& open
 }
 
 // `open` may be null.
-Task<Hold> add_hold(Transaction& transaction, InodeId id, StateKind kind, CheckedOpen* open) {
+Task<Hold> add_hold(Transaction& transaction, const InodeUse& use, StateKind kind,
+                    CheckedOpen* open) {
+  const InodeId id = use.inode;
   transaction.omit_fence();
   const Inode inode = co_await load_referable_inode(transaction, id);
   co_await count_added_hold(transaction, id, inode, kind);
   const ClientId client = co_await register_client(transaction.get_volume(), id.get_node_id(),
                                                    transaction.get_deadline());
-  Hold hold = co_await create_hold(transaction, get_inode_address(id), client, kind);
+  Hold hold = co_await create_hold(transaction, get_inode_address(id), client, kind,
+                                   use.applied_update_count);
   add_to_reference_count(transaction, id, 1);
   if (open != nullptr) {
     co_await commit_open(transaction, id, *open);
@@ -96,7 +99,7 @@ Task<> ensure_hold(Volume& volume, InodeUse& use, StateKind kind, CheckedOpen* o
   if (!use.needs_hold() || find_current_hold(volume.state, use, kind) != use.holds.end())
     co_return kDone;
   const auto stage = [&](Transaction& transaction) {
-    return add_hold(transaction, use.inode, kind, open);
+    return add_hold(transaction, use, kind, open);
   };
   Hold hold = co_await run_transaction(volume, stage, deadline);
   attach_hold(volume, use, std::move(hold));

@@ -78,7 +78,7 @@ struct ReadResult {
 struct ChangeNotice {
   // Returns whether an update of another client waits for an acknowledgment.
   bool is_pending() const {
-    return hold.reference.get_notice_count() > hold.reference.get_acknowledged_count();
+    return hold.reference.get_notice_count() != hold.reference.get_acknowledged_count();
   }
 
   StoredReference hold;

@@ -208,7 +208,8 @@ Task<Inode> load_referable_inode(Transaction& transaction, InodeId id) {
   co_return inode;
 }
 
-Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client, StateKind kind) {
+Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client, StateKind kind,
+                       uint32_t applied_update_count) {
   Volume& volume = transaction.get_volume();
   // This precedes the wait, during which `client` can expire.
   const uint64_t epoch = volume.state.hold_epoch;
@@ -217,8 +218,12 @@ Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client,
                                    : claim_watched_record(transaction, get_node_id(inode));
   const Address address = co_await claim;
   Token token = make_token(volume);
-  const Reference reference = {
-      .client = client, .kind = kind, .is_exclusive = has_client && volume.state.accepts_change_notices, .token = token.get_value(), .inode = inode};
+  const Reference reference = {.client = client,
+                               .kind = kind,
+                               .is_exclusive = has_client && volume.state.accepts_change_notices,
+                               .token = token.get_value(),
+                               .inode = inode,
+                               .last_offset = applied_update_count};
   transaction.create(address, view_bytes(reference));
   co_return Hold{{address, reference}, std::move(token), epoch};
 }
@@ -256,7 +261,8 @@ Task<> store_locks(Transaction& transaction, InodeId id, const Inode& inode,
   LockIndex first_index = link_locks(transaction, kept);
   for (Reference lock : added) {
     if (removed.empty()) {
-      const auto claimed = co_await claim_reference_record(transaction, get_inode_address(id)).capture();
+      const auto claimed =
+          co_await claim_reference_record(transaction, get_inode_address(id)).capture();
       if (claimed.error().number == ENFILE) co_return Error{ENOLCK, claimed.error().message};
       if (!claimed.ok()) co_return claimed.error();
       removed.push_back(*claimed);

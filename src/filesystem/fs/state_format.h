@@ -113,8 +113,10 @@ struct Reference {
   bool accepts_notices() const {
     return is_hold() && kind != StateKind::kVersion3Lease && is_exclusive != 0;
   }
-  uint64_t get_notice_count() const { return first_offset; }
-  uint64_t get_acknowledged_count() const { return last_offset; }
+  uint32_t get_notice_count() const { return first_offset; }
+  uint32_t get_acknowledged_count() const { return last_offset >> 32; }
+  // The client has applied the attributes with this Inode::update_count.
+  uint32_t get_applied_update_count() const { return last_offset; }
   bool has_same_owner(const Reference& other) const {
     return client == other.client && token == other.token;
   }

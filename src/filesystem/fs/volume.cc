@@ -112,7 +112,8 @@ Task<Superblock> read_superblock(Channel& channel) {
 Task<> store_pool_cluster_id(Volume& volume) {
   const uint64_t cluster_id = volume.channel.get_client().get_cluster_id();
   Minitransaction items;
-  items.write(0, kSuperblockAddress + offsetof(Superblock, pool_cluster_id), view_bytes(cluster_id));
+  items.write(0, kSuperblockAddress + offsetof(Superblock, pool_cluster_id),
+              view_bytes(cluster_id));
   co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
   volume.pool_cluster_id = cluster_id;
   co_return kDone;

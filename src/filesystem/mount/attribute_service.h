@@ -2,10 +2,10 @@
 #pragma once
 
 #include "mount/context.h"
-#include "mount/notice_service.h"
 #include "mount/directory_moves.h"
 #include "mount/inode_references.h"
 #include "mount/kernel_cache.h"
+#include "mount/notice_service.h"
 #include "mount/path_walks.h"
 
 namespace minitx::mount {
@@ -23,9 +23,14 @@ struct AttributeUpdate {
 
 class AttributeService {
  public:
-  AttributeService(Context& context, KernelCache& cache, NoticeService& notices, InodeReferences& references,
-                   PathWalks& walks, DirectoryMoves& moves)
-      : context_(context), cache_(cache), notices_(notices), references_(references), walks_(walks), moves_(moves) {}
+  AttributeService(Context& context, KernelCache& cache, NoticeService& notices,
+                   InodeReferences& references, PathWalks& walks, DirectoryMoves& moves)
+      : context_(context),
+        cache_(cache),
+        notices_(notices),
+        references_(references),
+        walks_(walks),
+        moves_(moves) {}
 
   Task<> get_attributes(Request& request, FuseNodeId node_id, AttributeUse use);
   Task<> set_attributes(Request& request, FuseNodeId node_id, AttributeUpdate update);

@@ -6,11 +6,11 @@
 #pragma once
 
 #include "mount/context.h"
-#include "mount/notice_service.h"
 #include "mount/file_poller.h"
 #include "mount/inode_references.h"
 #include "mount/kernel_cache.h"
 #include "mount/lock_service.h"
+#include "mount/notice_service.h"
 #include "mount/open_retries.h"
 #include "mount/unreported_writes.h"
 
@@ -18,11 +18,12 @@ namespace minitx::mount {
 
 class FileService {
  public:
-  FileService(Context& context, KernelCache& cache, NoticeService& notices, InodeReferences& references,
-              OpenRetries& open_retries, LockService& locks)
+  FileService(Context& context, KernelCache& cache, NoticeService& notices,
+              InodeReferences& references, OpenRetries& open_retries, LockService& locks)
       : context_(context),
         cache_(cache),
-        notices_(notices), references_(references),
+        notices_(notices),
+        references_(references),
         open_retries_(open_retries),
         locks_(locks) {}
 

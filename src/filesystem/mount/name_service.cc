@@ -94,7 +94,8 @@ Task<fs::Attributes> NameService::truncate_file(Request& request, fs::InodeId in
   co_await context_.requests.begin_update(request, inode);
   const fs::AttributeChanges changes = {.size = 0};
   const fs::UpdateOptions options = make_content_update_options(request.get_caller());
-  const fs::Attributes truncated = co_await context_.library.set_attributes(inode, changes, options);
+  const fs::Attributes truncated =
+      co_await context_.library.set_attributes(inode, changes, options);
   co_await notices_.announce_change(request, inode, nullptr);
   co_return truncated;
 }

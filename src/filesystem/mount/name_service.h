@@ -2,20 +2,22 @@
 #pragma once
 
 #include "mount/context.h"
-#include "mount/notice_service.h"
 #include "mount/file_service.h"
 #include "mount/inode_references.h"
 #include "mount/lookup_service.h"
+#include "mount/notice_service.h"
 #include "mount/open_retries.h"
 
 namespace minitx::mount {
 
 class NameService {
  public:
-  NameService(Context& context, NoticeService& notices, InodeReferences& references, OpenRetries& open_retries,
-              PathWalks& walks, LookupService& lookups, FileService& files)
+  NameService(Context& context, NoticeService& notices, InodeReferences& references,
+              OpenRetries& open_retries, PathWalks& walks, LookupService& lookups,
+              FileService& files)
       : context_(context),
-        notices_(notices), references_(references),
+        notices_(notices),
+        references_(references),
         open_retries_(open_retries),
         walks_(walks),
         lookups_(lookups),

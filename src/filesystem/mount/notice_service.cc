@@ -34,7 +34,8 @@ Task<> NoticeService::announce_change(Request& request, fs::InodeId inode,
 
 Task<> NoticeService::wait_for_leases(NodePointer node, const std::function<bool()>& is_cancelled) {
   while (node->handle_count > 0 && !is_cancelled()) {
-    const bool has_lease = co_await context_.kernel.break_leases(context_.nodes.get_location(*node));
+    const bool has_lease =
+        co_await context_.kernel.break_leases(context_.nodes.get_location(*node));
     if (!has_lease) break;
     co_await context_.clock.sleep_for(kLeasePollDelay);
   }

@@ -39,7 +39,8 @@ void dispatch(fuse_req_t handle, Service Server::*service,
 // These two functions answer the request and return true if it opens or closes a file of a helper.
 bool serve_helper_open(fuse_req_t request, const fuse_file_info& file) {
   if (!is_helper_request(request)) return false;
-  send_fuse_reply(request, OpenReply{.handle_id = kHelperHandleId, .keeps_pages = (file.flags & O_ACCMODE) == O_ACCMODE});
+  send_fuse_reply(request, OpenReply{.handle_id = kHelperHandleId,
+                                     .keeps_pages = (file.flags & O_ACCMODE) == O_ACCMODE});
   return true;
 }
 

@@ -86,7 +86,8 @@ TEST_F(UnavailableRecordTest, ALockCallDelaysNoOtherOperation) {
 
 TEST_F(UnavailableRecordTest, ALockNeedsNoNodeButThatOfItsFile) { EXPECT_TRUE(is_locked_); }
 
-// `holder_` has been expired, which it cannot learn, because it cannot reach the node of its record.
+// `holder_` has been expired, which it cannot learn, because it cannot reach the node of its
+// record.
 class UnreachableRecordTest : public ProcessFixture {
  protected:
   UnreachableRecordTest() {

@@ -439,9 +439,11 @@ TEST_F(PoolFaultTest, ARestoredFileMapsNoReusedBlock) {
 }
 
 TEST_F(PoolFaultTest, ThePoolsOfAnEarlierReleaseBelongToTheClusterOfTheFirstOpen) {
-  const InodeId file = create_external_file("small", run_task(fs_->create_pool("small", kBlock, kBlock)));
+  const InodeId file =
+      create_external_file("small", run_task(fs_->create_pool("small", kBlock, kBlock)));
   Minitransaction items;
-  items.write(0, kSuperblockAddress + offsetof(Superblock, pool_cluster_id), view_bytes(uint64_t{0}));
+  items.write(0, kSuperblockAddress + offsetof(Superblock, pool_cluster_id),
+              view_bytes(uint64_t{0}));
   cluster_.execute_now(items);
   EXPECT_TRUE(fs_->wait(start_process()->map_extents(file)).ok());
   ++cluster_.cluster_id;
