@@ -9,7 +9,6 @@ import resource
 from pathlib import Path
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     MOUNT_MODES,

@@ -1,6 +1,5 @@
 """The kernel's inodes after an eviction, under several names, and without a reachable name."""
 
-import ctypes
 import errno
 import fcntl
 import os
@@ -10,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import run_program, wait_until
 from mounts import (
     mount_file_system, open_descriptor, pause_process, requires_fuse, with_mount_modes,

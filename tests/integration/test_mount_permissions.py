@@ -8,7 +8,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import run_program
 from mounts import mount_twice, open_descriptor, requires_fuse, start_script
 
