@@ -74,6 +74,7 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [mount-coherence](mount-coherence.md) | Page cache, removal races, `fsync` after a rollback and interrupts in the mount, and their cost. |
 | | [mount-without-dirty-pages](mount-without-dirty-pages.md) | Why shared mappings fail, and how the kernel's sizes, pages and permissions are corrected. |
 | | [mount-kernel-limits](mount-kernel-limits.md) | Which of the mount's known issues FUSE forces. |
+| | [mount-change-notices](mount-change-notices.md) | Why an update waits for the other mounts of its file, and what that costs. |
 | | [mount-directory-moves](mount-directory-moves.md) | Directories that another mount moves or replaces. |
 | | [mount-late-updates](mount-late-updates.md) | An update that arrives after its call has failed. |
 | | [filesystem-external-pools](filesystem-external-pools.md) | File contents on the customer's own disks. |

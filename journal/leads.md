@@ -41,7 +41,6 @@ Independent model-run tests also reported these from reading the code. They are 
 
 - A witness might arrive after a forced recovery has accepted a reused ballot.
 - Any copy that restarts for ever might keep extending a graceful stop.
-- A mount that is cut off only from the node of its record might open files with holds that are already abandoned.
 - A killed editor of root might leave a `cluster.toml.lock` that blocks the other users of a group-writable directory.
 - The checkpoints of several nodes on one disk might add their write windows up.
 - The rename of a journal's link might race with a copy of a running follower's directory.

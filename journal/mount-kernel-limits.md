@@ -45,6 +45,8 @@ Each case below is impossible only together with a requirement of the mount:
 - **R2.** `O_APPEND` writes of any number of mounts succeed, and so do their writes to disjoint ranges.
 - **R3.** The mount reads no caller's system call or memory, and no default workload is slower than in 0.4.0.
 
+R1 has since been given up, which fixed the cases below unless two updates race: see [mount-change-notices.md](mount-change-notices.md). PAD1 does not depend on it.
+
 ### POLL1: calls that send no request
 
 In a probe on Linux 7.3, a mount got `SIGSTOP` while a direct descriptor of the file `old` was open, and another mount wrote `newer`.

@@ -8,8 +8,10 @@
 
 **Fix.** It covers them: an explicit time needs the owner, and the current time needs the owner or write permission.
 
-**What remains.** The kernel refuses the new owner without a request, and no notification changes its cached owner. Any `stat` of the file corrects it.
+The kernel refused the new owner without a request. A `chown` now waits until the other mounts that have the file open have corrected their kernels; see [mount-change-notices.md](../mount-change-notices.md).
+
+**What remains.** A directory and an `O_PATH` descriptor have no hold, so their new owner still gets `EPERM` until a `stat`.
 
 **Cost.** One more read when a user other than root sets a time.
 
-**Tests.** `test_a_former_owner_cannot_change_the_times`, and `test_a_new_owner_can_change_the_mode_through_a_descriptor`, an expected failure.
+**Tests.** `test_a_former_owner_cannot_change_the_times`, `test_a_new_owner_can_change_the_mode_through_a_descriptor`, and `test_a_new_owner_can_change_the_mode_of_an_open_directory`, an expected failure.

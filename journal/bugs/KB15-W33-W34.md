@@ -37,3 +37,5 @@ A write above 1,020 KiB was not atomic either. The method of [MNT5](MNT5.md) has
 **Tests.** `test_mount_directories.py`, `test_mount_appends.py` and `LockTest.APausedHolderKeepsItsLock`, marked as expected failures.
 
 **Outcome.** `..` now follows a move. See [mount-directory-moves.md](../mount-directory-moves.md).
+
+**Change notices.** The kernel's size now includes each update of another mount that has returned, so only a racing call gets an old offset. See [mount-change-notices.md](../mount-change-notices.md).

@@ -22,3 +22,5 @@ flags for one file or over 1,024 requests. The request then equals that of a leg
 **Cost.** One read of `/proc` for each write that does not start at the end of its file. Asynchronous direct I/O runs synchronously.
 
 **Tests.** `test_a_write_that_races_an_append_follows_its_flags`, `test_rwf_append_overwrites_nothing`, `test_rwf_noappend_writes_at_its_offset`.
+
+**Change notices.** The kernel's size now includes each update of another mount that has returned, so only a racing call gets an old offset. See [mount-change-notices.md](../mount-change-notices.md).

@@ -1,4 +1,4 @@
-# PB5: a write through another mount or a hard link breaks no lease
+# PB5: a write through another mount or a hard link broke no lease
 
 **Found by** an independent model-run test of failures that other systems have reported.
 
@@ -6,6 +6,12 @@
 
 **Cause.** The kernel keeps leases in its own inode. FUSE has no request for them, so the mount can neither refuse a lease nor learn of one.
 
-**Open.** To break a lease before a write, each writer would have to wait for every mount that has the file open, which a paused mount defeats. The manual lists the difference.
+**Fix.** At each [notice](../mount-change-notices.md), and at a write through another name, a helper opens the node with `O_ACCMODE | O_NONBLOCK` until that no longer gives `EWOULDBLOCK`.
+`break_lease` takes that open for a writer's, but it counts as none. The write returns after the holder has released its lease, or after the kernel's `lease-break-time`.
 
-**Test.** `test_a_write_of_another_mount_breaks_a_lease`, an expected failure.
+**What remains.** The lease breaks after the commit of a write and not at its open, so a reader on another mount breaks no write lease. Each open would have to wait for each mount that has the file open, because none knows of its own leases:
+with 4,000 mounts on one library, that is 8 million notices. A mount that may not read and write the file breaks no lease.
+
+**Cost.** One helper thread for each notice, whose open `inotify` reports.
+
+**Tests.** `test_a_write_of_another_mount_breaks_a_lease`, and `test_a_reader_of_another_mount_breaks_a_write_lease`, an expected failure.

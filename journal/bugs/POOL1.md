@@ -1,11 +1,16 @@
-# POOL1: after a restore or salvage, an external file can point to reused blocks
+# POOL1: after a restore or salvage, an external file could point to reused blocks
 
 **Found by** a review of the manual's caveats.
 
 **How it shows.** A file is removed after a backup, and another file gets its blocks. After the restore, the first file maps the second one's bytes, and `fs check` reports nothing.
 
-**Why it is open.** In one run the blocks are reused after the backup, and in the other they are not. The backup is the same in both, and minitx never reads the pool's disks, so it cannot tell the runs apart.
-It could only refuse every external file after every restore, also one with a matching snapshot of the disks. Never reusing a block while any backup exists needs a list of the backups, which are plain directories.
-An application can detect the case with a checksum in an extended attribute.
+**Cause.** The backup is the same whether or not the blocks were reused after it, and minitx never reads the pool's disks.
 
-**Test.** `PoolFaultTest.ARestoredFileMapsNoReusedBlock`.
+**Fix.** The superblock names the cluster whose metadata matches the disks, and each restore creates a new cluster id. While the two differ, `map_extents` and `allocate_extent` fail with `ENOTRECOVERABLE`,
+until `minitx fs pool confirm-disks`. Never reusing a block while any backup exists was rejected, because it needs a list of the backups, which are plain directories.
+
+**What remains.** A backup of 0.5.0 or earlier names no cluster, so its restore looks like an upgrade and is not refused. A wrong confirmation is not detected.
+
+**Cost.** One more step after each restore of a file system with pools, also with a matching snapshot of the disks.
+
+**Tests.** `PoolFaultTest.ARestoredFileMapsNoReusedBlock`, `test_pools_of_a_restored_cluster_need_a_confirmation`.

@@ -6,7 +6,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | Bug | Entry |
 |---|---|
 | KB17, KB18 | [impossibility-arguments](../impossibility-arguments.md) |
-| PAD1, POLL1, TRUNC1 | [mount-kernel-limits](../mount-kernel-limits.md) |
+| PAD1, POLL1, TRUNC1 | [mount-kernel-limits](../mount-kernel-limits.md), [mount-change-notices](../mount-change-notices.md) |
 
 ## Transactions and overload
 
@@ -490,7 +490,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [OY9](OY9.md) | the upgrade of a file system of 0.2.1 dropped a group with files |
 | [PB4](PB4.md) | the example for external pools overwrote other files |
 | [PB6](PB6.md) | `fs check --json` aborted on a name that is not UTF-8 |
-| [POOL1](POOL1.md) | after a restore or salvage, an external file can point to reused blocks (*open*) |
+| [POOL1](POOL1.md) | after a restore or salvage, an external file could point to reused blocks |
 | [POOL2](POOL2.md) | `free-abandoned` does not fence a paused writer (*open*) |
 
 ## The mount
@@ -610,8 +610,10 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [MX13](MX13.md) | an unprivileged mount stalled for 2 s at a directory with a new mode and name |
 | [MX4](MX4.md) | renames that waited for a node blocked all other renames between directories, for one timeout each |
 | [MX12](MX12.md) | a timed-out write keeps another process's lock on a healthy node (*open*) |
-| [PB5](PB5.md) | a write through another mount or a hard link breaks no lease (*open*) |
-| [FY8](FY8.md) | a lock relative to `SEEK_END`, `copy_file_range` and `FIONREAD` miss another mount's append (*open*) |
+| [PB5](PB5.md) | a write through another mount or a hard link broke no lease (*open* for readers) |
+| [FY8](FY8.md) | a lock relative to `SEEK_END`, `copy_file_range` and `FIONREAD` missed another mount's append |
+| [FZ5](FZ5.md) | a mount that was cut off only from the node of its record opened files without protection |
+| [DEEP1](DEEP1.md) | an open directory gave `ESTALE` after a move to a path of more than 4,096 bytes |
 | [FY1](FY1.md) | beside a truncation on the same mount, a copy had the old length and only zeros |
 | [FY2](FY2.md) | a failed asynchronous write undid another mount's `fallocate` |
 | [FY6](FY6.md) | beside another mount's truncations, `sendfile` copied zeros that the file never had |

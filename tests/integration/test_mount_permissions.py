@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import run_program
 from mounts import mount_twice, open_descriptor, requires_fuse, start_script
 
@@ -111,6 +112,18 @@ def test_a_new_owner_can_change_the_mode_through_a_descriptor(mount_points):
         result = run_as_user("os.fchmod(file, 0o600)")
         assert run_as_user("os.fstat(file); os.fchmod(file, 0o600)") == "OK"
     assert result == "OK"
+
+
+def test_a_new_owner_can_change_the_mode_of_an_open_directory(mount_points):
+    left, right = mount_points
+    (right / "directory").mkdir()
+    with start_user(left) as run_as_user:
+        assert run_as_user("directory = os.open('directory', os.O_RDONLY)") == "OK"
+        os.chown(right / "directory", USER_ID, USER_ID)
+        result = run_as_user("os.fchmod(directory, 0o700)")
+        assert run_as_user("os.fstat(directory); os.fchmod(directory, 0o700)") == "OK"
+    with expect_known_bug("CALL2"):
+        assert result == "OK"
 
 
 def test_the_sticky_bit_protects_a_file_that_is_created_during_a_call(mount_points):

@@ -438,6 +438,18 @@ TEST_F(PoolFaultTest, ARestoredFileMapsNoReusedBlock) {
   EXPECT_EQ(run_task(restored->map_extents(file)).extents.at(0).pool_offset, pool_offset);
 }
 
+TEST_F(PoolFaultTest, ARestoredFileOfAnEarlierReleaseMapsNoReusedBlock) {
+  const InodeId file =
+      create_external_file("small", run_task(fs_->create_pool("small", kBlock, kBlock)));
+  Minitransaction items;
+  items.write(0, kSuperblockAddress + offsetof(Superblock, pool_cluster_id),
+              view_bytes(uint64_t{0}));
+  cluster_.execute_now(items);
+  ++cluster_.cluster_id;
+  const bool is_mapped = fs_->wait(start_process()->map_extents(file)).ok();
+  EXPECT_KNOWN_BUG("POOL1", EXPECT_FALSE(is_mapped));
+}
+
 TEST_F(PoolFaultTest, ThePoolsOfAnEarlierReleaseBelongToTheClusterOfTheFirstOpen) {
   const InodeId file =
       create_external_file("small", run_task(fs_->create_pool("small", kBlock, kBlock)));

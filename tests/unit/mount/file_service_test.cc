@@ -1,4 +1,5 @@
 #include "mount_fixture.h"
+#include "unit/known_bugs.h"
 
 namespace minitx::mount {
 namespace {
@@ -35,6 +36,12 @@ TEST_F(FileServiceTest, NoHandleIsCachedWhileAnyMountHasAWriter) {
   EXPECT_TRUE(is_direct(O_RDONLY));
   run_task(other_mount.close_inode(file_, fs::OpenAccess::kWrite));
   for (const int open_flags : {O_RDWR, O_WRONLY, O_RDONLY}) EXPECT_TRUE(is_direct(open_flags));
+}
+
+TEST_F(FileServiceTest, TheKernelHasTheSizeAfterAnAppendOfALibraryClient) {
+  open_file(node_id_, O_RDONLY);
+  run_task(fs_->append(file_, "new"));
+  EXPECT_KNOWN_BUG("POLL1", EXPECT_EQ(kernel_.inodes[node_id_].size, 6));
 }
 
 TEST_F(FileServiceTest, AWriteAtAStaleEndOfFileFailsOnce) {
