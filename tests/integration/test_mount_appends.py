@@ -34,6 +34,7 @@ from mounts import (
 from system_calls import (
     WRITE_FUNCTIONS,
     get_error_number,
+    read_kernel_size,
     run_aio_request,
     write_with_aio,
     write_with_io_uring,
@@ -331,6 +332,27 @@ def test_a_write_that_races_an_append_follows_its_flags(
     with open(tmp_path / "local", "wb") as file:
         write_record(file.fileno())  # This skips the test if the kernel lacks the call.
     assert race_with_append(single_node, tmp_path, write_record, mount)[1] == expected
+
+
+@pytest.mark.parametrize("mount", [mount_file_system, mount_in_pid_namespace])
+def test_rwf_append_overwrites_nothing_after_an_allocation_that_races_an_append(
+    single_node, tmp_path, mount
+):
+    def allocate_and_append(descriptor):
+        os.posix_fallocate(descriptor, 0, 2)
+        size = read_kernel_size(descriptor)
+        os.pwritev(descriptor, [b"XX"], 0, os.RWF_APPEND)
+        return size
+
+    assert race_with_append(single_node, tmp_path, allocate_and_append, mount) == (5, b"firstXX")
+
+
+def test_an_append_follows_an_allocation_within_the_bytes_of_another_mount(descriptors):
+    left, right = descriptors
+    os.write(right, b"first")
+    os.posix_fallocate(left, 0, 2)
+    os.pwritev(left, [b"XX"], 0, os.RWF_APPEND)
+    assert os.pread(right, 100, 0) == b"firstXX"
 
 
 def test_a_write_that_races_an_append_needs_no_repetition(single_node, tmp_path):

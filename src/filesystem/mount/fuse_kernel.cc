@@ -80,7 +80,10 @@ void FuseKernel::record_open(fuse_req_t request, FuseNodeId node_id) {
 }
 
 bool FuseKernel::send_reply(RequestId request_id, const Reply& reply) {
-  return send_fuse_reply(static_cast<fuse_req_t>(request_id), reply);
+  auto* const request = static_cast<fuse_req_t>(request_id);
+  if (const auto* values = std::get_if<AttributesReply>(&reply); values != nullptr && has_jobs())
+    helper_replies_.record_reply(fuse_req_ctx(request)->pid, values->attributes);
+  return send_fuse_reply(request, reply);
 }
 
 bool FuseKernel::is_interrupted(RequestId request_id) const {
@@ -130,8 +133,8 @@ Task<bool> FuseKernel::run_job(Job job, std::optional<Duration> timeout,
 }
 
 Task<bool> FuseKernel::run_helper(NodeLocation location, Action action, Duration timeout) {
-  return run_job([this, location = std::move(location),
-                  action](JobState&) { return run_on_node(location_, location, action); },
+  return run_job([this, location = std::move(location), action = std::move(action)](
+                     JobState&) { return run_on_node(location_, location, action); },
                  timeout);
 }
 
@@ -181,7 +184,7 @@ Task<> FuseKernel::raise_size(NodeLocation location, uint64_t size) {
   const Job job = [this, location](JobState& state) {
     return run_on_node(location_, location, [&](int descriptor) {
       state.may_deadlock = false;
-      return stat_until_applied(descriptor);
+      return stat_until_applied(descriptor, helper_replies_);
     });
   };
   return correct_pages(std::move(location), job, std::make_shared<JobState>(), [this, id, size] {
@@ -190,7 +193,10 @@ Task<> FuseKernel::raise_size(NodeLocation location, uint64_t size) {
 }
 
 Task<bool> FuseKernel::fetch_attributes(NodeLocation location) {
-  return run_helper(std::move(location), stat_until_applied, kHelperTimeout);
+  const Action action = [this](int descriptor) {
+    return stat_until_applied(descriptor, helper_replies_);
+  };
+  return run_helper(std::move(location), action, kHelperTimeout);
 }
 
 Task<bool> FuseKernel::force_attributes(NodeLocation location) {

@@ -51,7 +51,7 @@ class FuseKernel final : public Kernel {
  private:
   struct JobState;
   using Job = std::function<bool(JobState& state)>;
-  using Action = bool (*)(int descriptor);
+  using Action = std::function<bool(int descriptor)>;
   struct RunningRename {
     FuseNodeId node_id = 0;
     std::atomic<pid_t> thread_id = -1;
@@ -70,6 +70,7 @@ class FuseKernel final : public Kernel {
   Task<> run_notification(std::function<void()> notify);
 
   Client& client_;
+  HelperReplies helper_replies_;
   fuse_session* session_ = nullptr;
   MountLocation location_;
   uint32_t job_count_ = 0;

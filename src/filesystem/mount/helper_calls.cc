@@ -40,6 +40,12 @@ bool read_attributes(int descriptor, int sync_flag, struct statx& values) {
   return statx(descriptor, "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &values) == 0;
 }
 
+bool is_same_id(uint32_t cached_id, uint32_t sent_id) {
+  // statx reports this for an id that the mount's user namespace does not map.
+  constexpr uint32_t kOverflowId = 65534;
+  return cached_id == sent_id || cached_id == kOverflowId;
+}
+
 // Another file system can cover a path, and a rename can change it.
 bool refers_to_node(const FileDescriptor& file, dev_t device_number, FuseNodeId node_id) {
   struct statx values = {};
@@ -139,16 +145,17 @@ bool send_rename(const MountLocation& mount, const DentryRename& rename,
   });
 }
 
-bool stat_until_applied(int descriptor) {
+bool stat_until_applied(int descriptor, HelperReplies& replies) {
   for (int count = 0; count < kMaxFetchCount; ++count) {
-    struct statx reported = {};
     struct statx cached = {};
-    if (!read_attributes(descriptor, AT_STATX_FORCE_SYNC, reported) ||
-        !read_attributes(descriptor, AT_STATX_DONT_SYNC, cached)) {
+    replies.expect_reply(gettid());
+    const bool is_fetched = read_attributes(descriptor, AT_STATX_FORCE_SYNC, cached);
+    const std::optional<fs::Attributes> sent = replies.take_reply(gettid());
+    if (!is_fetched || !sent || !read_attributes(descriptor, AT_STATX_DONT_SYNC, cached))
       return false;
-    }
-    if (cached.stx_mode == reported.stx_mode && cached.stx_uid == reported.stx_uid &&
-        cached.stx_gid == reported.stx_gid && cached.stx_size == reported.stx_size) {
+    if (cached.stx_mode == sent->mode && is_same_id(cached.stx_uid, sent->user_id) &&
+        is_same_id(cached.stx_gid, sent->group_id) &&
+        (!S_ISREG(sent->mode) || cached.stx_size == sent->size)) {
       return true;
     }
   }

@@ -10,6 +10,7 @@
 #include <functional>
 #include <string>
 
+#include "mount/helper_replies.h"
 #include "mount/kernel.h"
 
 namespace minitx::mount {
@@ -32,7 +33,7 @@ bool send_rename(const MountLocation& mount, const DentryRename& rename,
 // These are actions for run_on_node.
 
 // Requests the attributes until the kernel has applied a reply.
-bool stat_until_applied(int descriptor);
+bool stat_until_applied(int descriptor, HelperReplies& replies);
 // Opens the file. The reply to this open lacks FOPEN_KEEP_CACHE.
 bool drop_pages(int descriptor);
 // Opens the file with O_ACCMODE, which breaks its leases but counts as no writer. Returns whether a
