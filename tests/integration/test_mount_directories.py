@@ -147,15 +147,23 @@ def test_a_directory_that_was_moved_and_removed_shows_no_old_parent(mount_points
         assert get_error_number(os.stat, "..", dir_fd=moved) == errno.ESTALE
 
 
+@with_mount_modes("default", "pid-namespace")
 def test_a_former_ancestor_can_move_into_an_open_directory(mount_points):
     left, right = mount_points
     (left / "ancestor/moved/inner").mkdir(parents=True)
     with open_descriptor(left / "ancestor/moved/inner") as inner:
         (right / "ancestor/moved").rename(right / "moved")
-        error_number = get_error_number(os.rename, left / "ancestor", "ancestor", dst_dir_fd=inner)
-    assert error_number in [0, errno.EINVAL]
-    with expect_known_bug("KB15"):
-        assert error_number == 0
+        os.rename(left / "ancestor", "ancestor", dst_dir_fd=inner)
+    assert os.listdir(right / "moved/inner") == ["ancestor"]
+
+
+def test_an_entry_of_an_open_directory_can_replace_a_former_ancestor(mount_points):
+    left, right = mount_points
+    (left / "ancestor/moved/inner/entry/child").mkdir(parents=True)
+    with open_descriptor(left / "ancestor/moved/inner") as inner:
+        (right / "ancestor/moved").rename(right / "moved")
+        os.rename("entry", left / "ancestor", src_dir_fd=inner)
+    assert os.listdir(right / "ancestor") == ["child"]
 
 
 def test_a_lock_of_a_directory_excludes_another_mount(mount_points):

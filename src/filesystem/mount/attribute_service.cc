@@ -82,7 +82,15 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   const Observation observed = request.make_observation(
       found.ok() ? *found : make_freed_attributes(node->inode->attributes));
   node->is_freed |= !found.ok();
-  if (node->is_directory()) co_await moves_.correct_parent(request, node, observed.attributes);
+  if (node->is_directory()) {
+    co_await moves_.correct_parent(request, node, observed.attributes);
+    const NodePointer previous =
+        context_.nodes.find_node(walks_.exchange_checked_directory(request.get_caller(), node_id));
+    if (previous && previous != node) {
+      co_await moves_.correct_ancestors(previous, node);
+      co_await moves_.correct_ancestors(node, node);
+    }
+  }
   Task<fs::Attributes> correction = use == AttributeUse::kStat
                                         ? cache_.apply_attributes(node, observed)
                                         : cache_.apply_size(request, node, observed);

@@ -9,6 +9,7 @@ constexpr Duration kMoveTimeout = std::chrono::seconds(5);
 constexpr Duration kLockHolderTimeout = std::chrono::milliseconds(100);
 // The lookup of an old name needs no node of the renamed directory, so it must not wait for one.
 constexpr Duration kRestorationTimeout = std::chrono::milliseconds(500);
+constexpr Duration kAncestorTimeout = std::chrono::milliseconds(250);
 // A move that waits for no lock usually takes less than this.
 constexpr Duration kLockProbeDelay = std::chrono::milliseconds(10);
 // The thread of a Retry can hold a needed lock only if a further move has raced its call.
@@ -47,6 +48,40 @@ Task<> DirectoryMoves::correct_parent(Request& request, NodePointer directory,
   }
   if (directory->former_names.empty()) co_return kDone;
   co_return co_await require_move(request, directory);
+}
+
+Task<> DirectoryMoves::check_ancestors(NodePointer node, std::shared_ptr<AncestorState> state) {
+  NodeTable& nodes = context_.nodes;
+  bool is_moved = false;
+  NodePointer ancestor = nodes.find_node(node->name.parent_id);
+  // Names from different times can form a cycle.
+  for (size_t count = 0; !is_moved && ancestor && ancestor->id != kRootNodeId; ++count) {
+    const auto current =
+        co_await context_.file_system.get_attributes(ancestor->get_inode_id()).capture();
+    if (!current.ok() && !Context::is_removal_race(current.error())) break;
+    const NodePointer parent = nodes.find_node(ancestor->name.parent_id);
+    is_moved = !current.ok() || !parent || !ancestor->former_names.empty() ||
+               parent->get_inode_id().number != current->parent_number ||
+               count > nodes.get_nodes().size();
+    ancestor = parent;
+  }
+  if (is_moved) is_moved = (co_await record_current_path(node).capture()).ok();
+  *state = is_moved ? AncestorState::kMoved : AncestorState::kCurrent;
+  co_return kDone;
+}
+
+Task<> DirectoryMoves::correct_ancestors(NodePointer directory, NodePointer request_directory) {
+  if (directory->id == kRootNodeId || directory->name.parent_id == kRootNodeId) co_return kDone;
+  const auto state = std::make_shared<AncestorState>(AncestorState::kUnknown);
+  context_.requests.start_background_task(check_ancestors(directory, state));
+  const std::function<bool()> is_checked = [&] { return *state != AncestorState::kUnknown; };
+  const Duration timeout = context_.options.timeout / 8;
+  co_await context_.clock.wait_until(is_checked, std::min(kAncestorTimeout, timeout));
+  if (*state == AncestorState::kMoved) {
+    co_await wait_for_move(directory, request_directory, kLockProbeDelay,
+                           std::min(kMoveTimeout, timeout));
+  }
+  co_return kDone;
 }
 
 Task<> DirectoryMoves::require_move(Request& request, NodePointer directory) {

@@ -19,6 +19,10 @@ class DirectoryMoves {
   // Call before the reply to FUSE_GETATTR, which precedes each use of "..". It moves the dentry to
   // the parent in `attributes`, or fails with ESTALE.
   Task<> correct_parent(Request& request, NodePointer directory, fs::Attributes attributes);
+  // Call for both directories of a possible rename, before it takes its locks. The kernel refuses it
+  // without a request if the dentries show one name as an ancestor of the other. This never fails,
+  // and waits only briefly for the ancestors' nodes, which most such calls do not need.
+  Task<> correct_ancestors(NodePointer directory, NodePointer request_directory);
   // Call before a lookup in `parent` returns `inode`. If that has been an ancestor of `parent`, the
   // kernel would fail with ELOOP.
   Task<> prevent_cycle(Request& request, NodePointer parent, fs::InodeId inode);
@@ -43,6 +47,10 @@ class DirectoryMoves {
     Clock::Time deadline;
   };
 
+  enum class AncestorState : uint8_t { kUnknown, kCurrent, kMoved };
+
+  // Sets `state` once it has compared the parents of the node's ancestors with the stored ones.
+  Task<> check_ancestors(NodePointer node, std::shared_ptr<AncestorState> state);
   // Gives the node and its ancestors their current parents in the node table.
   Task<> record_current_path(NodePointer node);
   // Returns std::nullopt if `parent` no longer contains `directory`.

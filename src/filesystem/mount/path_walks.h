@@ -32,6 +32,14 @@ class PathWalks {
     for (LookupResult& result : walk.results) result.follows_check = false;
   }
 
+  // Call at FUSE_GETATTR of a directory. Returns the directory of the thread's previous such request
+  // if no lookup has followed it, as between the two paths of a rename. Otherwise returns 0.
+  FuseNodeId exchange_checked_directory(const Caller& caller, FuseNodeId node_id) {
+    Walk& walk = walks_[caller.thread_id];
+    walk.use_time = context_.clock.get_time();
+    return std::exchange(walk.checked_node_id, node_id);
+  }
+
   // Call at the reply to a lookup. `node` is null for ENOENT.
   void record_result(const Caller& caller, const Name& name, const NodePointer& node) {
     const Clock::Time now = context_.clock.get_time();
@@ -105,6 +113,8 @@ class PathWalks {
     if (entry == walks_.end()) return;
     const Clock::Time now = context_.clock.get_time();
     Walk& walk = entry->second;
+    walk.checked_node_id = 0;
+    if (caller.thread_id == kUnknownThreadId) return;
     if (walk.check_time) {
       walk.first_name = name;
       walk.is_rename = false;
@@ -178,6 +188,7 @@ class PathWalks {
     Clock::Time use_time;
     // The time of record_directory_check, until the next lookup.
     std::optional<Clock::Time> check_time;
+    FuseNodeId checked_node_id = 0;
     // Of the last two names, the latest first.
     std::array<LookupResult, 2> results;
     // The first lookup after that check, and whether one of another name has followed it directly.
