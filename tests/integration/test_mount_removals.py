@@ -117,6 +117,4 @@ def test_a_create_that_races_a_new_symbolic_link_opens_a_file(mount_points):
             except OSError as error:
                 error_numbers.add(error.errno)
                 break
-    assert error_numbers <= {errno.ESTALE}
-    with expect_known_bug("CALL4", is_race=True):
-        assert not error_numbers
+    assert not error_numbers

@@ -9,6 +9,9 @@
 namespace minitx::mount {
 namespace {
 
+// A name that stays a symbolic link for this long is no longer being replaced.
+constexpr Duration kReplacementTimeout = std::chrono::milliseconds(500);
+
 fs::CreateOptions make_create_options(const Caller& caller, const fs::Attributes& directory,
                                       uint32_t mode, uint64_t device) {
   const bool inherits_group = (directory.mode & S_ISGID) != 0;
@@ -100,6 +103,19 @@ Task<fs::Attributes> NameService::truncate_file(Request& request, fs::InodeId in
   co_return truncated;
 }
 
+Task<bool> NameService::wait_for_removal(const Entry& entry, fs::InodeId inode) {
+  Clock& clock = context_.clock;
+  const Clock::Time deadline =
+      clock.get_time() + std::min(kReplacementTimeout, context_.options.timeout / 4);
+  while (clock.get_time() < deadline) {
+    const auto current =
+        co_await context_.library.resolve_name(entry.directory.inode, entry.name.name).capture();
+    if (!current.ok() || *current != inode) co_return true;
+    co_await clock.sleep_for(std::chrono::milliseconds(1));
+  }
+  co_return false;
+}
+
 Task<std::optional<fs::Attributes>> NameService::open_existing_file(Request& request,
                                                                     const Entry& entry,
                                                                     int open_flags,
@@ -109,6 +125,12 @@ Task<std::optional<fs::Attributes>> NameService::open_existing_file(Request& req
   if (found.error().number == ENOENT || found.error().number == ESTALE) co_return std::nullopt;
   if (!found.ok()) co_return found.error();
   if (S_ISDIR(found->mode)) co_return fs::make_errno(EISDIR, "name=\"{}\" is a directory", name);
+  // The reply cannot name a link, and the kernel may have used its only repetition of the call.
+  if (S_ISLNK(found->mode) && open_retries_.expects_retry(entry.name)) {
+    const bool is_removed = co_await wait_for_removal(entry, found->inode);
+    open_retries_.expect_retry(entry.name);
+    if (is_removed) co_return std::nullopt;
+  }
   // The kernel checks no permission after a create, nor fs.protected_regular. It does after ESTALE
   // and a new lookup, but it repeats an open only once.
   const Caller caller = request.identify_caller();

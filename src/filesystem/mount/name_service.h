@@ -48,6 +48,8 @@ class NameService {
   static fs::RemovalCheck make_removal_check(const Request& request, const Entry& entry);
   Task<fs::Attributes> run_creation(Request& request, const Entry& entry,
                                     Task<fs::Attributes> creation);
+  // Returns false if `entry` still names `inode` after a short time.
+  Task<bool> wait_for_removal(const Entry& entry, fs::InodeId inode);
   // Serves a create without O_EXCL. Returns std::nullopt if the name is gone again.
   Task<std::optional<fs::Attributes>> open_existing_file(Request& request, const Entry& entry,
                                                          int open_flags, fs::OpenAccess access);

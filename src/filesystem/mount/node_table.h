@@ -96,8 +96,6 @@ struct Node {
   std::optional<Name> anonymous_name;
   // The inode is freed, so another one can have its inode number.
   bool is_freed = false;
-  // A lookup without a thread id has returned this shared node.
-  bool has_anonymous_lookup = false;
   // See NodeTable::add_placeholder.
   bool is_placeholder = false;
   // The kernel's inode could not be corrected, so the next lookup of `name` returns a new node.

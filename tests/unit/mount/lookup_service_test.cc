@@ -1,4 +1,5 @@
 #include "mount_fixture.h"
+#include "unit/known_bugs.h"
 
 namespace minitx::mount {
 namespace {
@@ -25,6 +26,7 @@ TEST_F(LookupServiceTest, ANodeFollowsTheMountsOwnRename) {
 }
 
 TEST_F(LookupServiceTest, ADirectoryKeepsItsNodeButARacingRenameIsRepeated) {
+  caller_.thread_id = 1;
   create_directory(root_, "first");
   const FuseNodeId node_id = get_node_id("first");
   run_task(fs_->rename(root_, "first", root_, "second"));
@@ -65,10 +67,14 @@ INSTANTIATE_TEST_SUITE_P(, RevalidationTest, testing::Values(kUnknownThreadId, 7
 
 TEST_P(RevalidationTest, TheSecondOfTwoEqualRenamesDoesNotFindOneNodeTwice) {
   create_directory(root_, "first");
-  look_up("first");
+  const FuseNodeId node_id = get_node_id("first");
   run_task(fs_->rename(root_, "first", root_, "second"));
   revalidate_name("first");
-  EXPECT_EQ(get_error_number(look_up("second")), ESTALE);
+  if (GetParam() == kUnknownThreadId) {
+    EXPECT_NE(get_node_id("second"), node_id);
+  } else {
+    EXPECT_EQ(get_error_number(look_up("second")), ESTALE);
+  }
 }
 
 TEST_P(RevalidationTest, RemovalSucceedsOnlyForTheDirectoryThatTheKernelMarks) {
@@ -124,6 +130,40 @@ TEST_P(RevalidationTest, TheStickyBitProtectsAFileThatOnlyAnotherProcessHasFound
   const Reply reply = run_call(server_.names, &NameService::remove_name, make_name("file"), false);
   EXPECT_EQ(get_error_number(reply), ESTALE);
   EXPECT_THAT(list_names(root_), ElementsAre("file"));
+}
+
+TEST_F(LookupServiceTest, ARacingRenameWithoutAThreadIdGetsAPlaceholder) {
+  create_directory(root_, "first");
+  const FuseNodeId node_id = get_node_id("first");
+  kernel_.has_inode_lock = true;
+  run_task(fs_->rename(root_, "first", root_, "second"));
+  const FuseNodeId placeholder_id = get_node_id("second");
+  ASSERT_NE(placeholder_id, node_id);
+  EXPECT_EQ(get_error_number(get_attributes(placeholder_id)), ESTALE);
+  EXPECT_EQ(get_error_number(run_call(server_.names, &NameService::move_name, make_name("first"),
+                                      make_name("second"), 0)),
+            ENOENT);
+  forget_node(placeholder_id);
+  EXPECT_EQ(get_node_id("second"), node_id);
+}
+
+TEST_F(LookupServiceTest, ACreateThatLosesTwoRacesAgainstSymbolicLinksOpensAFile) {
+  const auto lose_race = [&]() -> const Call& {
+    EXPECT_EQ(get_error_number(look_up("link")), ENOENT);
+    run_task(fs_->make_symlink(root_, "link", "file"));
+    return start_call(server_.names, &NameService::create_file, make_name("link"), S_IFREG | 0644,
+                      O_WRONLY);
+  };
+  ASSERT_EQ(get_error_number(wait_for_reply(lose_race())), ESTALE);
+  run_task(fs_->unlink(root_, "link"));
+  const Call& repetition = lose_race();
+  cluster_.run_for(100ms);
+  run_task(fs_->unlink(root_, "link"));
+  EXPECT_EQ(get_error_number(wait_for_reply(repetition)), 0);
+
+  run_task(fs_->unlink(root_, "link"));
+  const int error_number = get_error_number(wait_for_reply(lose_race()));
+  EXPECT_KNOWN_BUG("CALL4", EXPECT_EQ(error_number, 0));
 }
 
 TEST_F(LookupServiceTest, AnUnlinkedFileIsFreedWhenTheKernelForgetsIt) {
