@@ -1,4 +1,4 @@
-// Lets a mount wait until the other mounts that have a file open have seen its update.
+// Lets a client wait until the other mounts that have a file open have seen its update.
 //
 // After its commit, the updater finds the mounts' holds on the inode and raises their notice
 // counts. The owner of a hold polls that count together with the inode, applies the attributes, and

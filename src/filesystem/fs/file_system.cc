@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/durations.h"
+#include "fs/change_notices.h"
 #include "fs/contents.h"
 #include "fs/directory.h"
 #include "fs/holds.h"
@@ -32,9 +33,53 @@ Task<T> fail_task(Error error) {
   co_return error;
 }
 
+// Runs `attempt`, and sets `is_open_on_mount` if its file may be.
+template <typename T>
+Task<T> detect_mounts(Transaction& transaction, Task<T> attempt, bool& is_open_on_mount) {
+  T result = co_await attempt;
+  is_open_on_mount |= transaction.get_history().is_open_on_mount;
+  co_return result;
+}
+
+Task<> wait_for_mounts(Volume& volume, InodeId inode) {
+  bool has_timed_out = false;
+  const Deadline deadline = volume.channel.make_deadline();
+  const std::function<bool()> is_cancelled = [&] {
+    return has_timed_out = Deadline::clock::now() >= deadline;
+  };
+  co_await announce_change(volume, inode, is_cancelled);
+  if (!has_timed_out) co_return kDone;
+  co_return make_errno(
+      EIO, "the update has committed, but a mount with the open file is silent: inode_number={}",
+      inode.number);
+}
+
+// Like run_transaction and run_content_steps, and then waits for the mounts that have `inode` open.
+template <typename Stage>
+std::invoke_result_t<Stage, Transaction&> run_announced_transaction(Volume& volume, InodeId inode,
+                                                                    Stage stage) {
+  bool is_open_on_mount = false;
+  const auto attempt = [&](Transaction& transaction) {
+    return detect_mounts(transaction, stage(transaction), is_open_on_mount);
+  };
+  auto result = co_await run_transaction(volume, attempt);
+  if (is_open_on_mount) co_await wait_for_mounts(volume, inode);
+  co_return result;
+}
+template <typename Stage>
+Task<> run_announced_steps(Volume& volume, InodeId inode, Stage stage) {
+  bool is_open_on_mount = false;
+  const auto attempt = [&](Transaction& transaction) {
+    return detect_mounts(transaction, stage(transaction), is_open_on_mount);
+  };
+  co_await run_content_steps(volume, inode, std::ref(attempt));
+  if (is_open_on_mount) co_await wait_for_mounts(volume, inode);
+  co_return kDone;
+}
+
 Task<WriteResult> run_write(Volume& volume, InodeId inode, uint64_t offset, Bytes data,
                             WriteMode mode) {
-  return run_transaction(volume, [=, data = std::move(data)](Transaction& transaction) {
+  return run_announced_transaction(volume, inode, [=, data = std::move(data)](Transaction& transaction) {
     return write_contents(transaction, {inode}, offset, data, mode);
   });
 }
@@ -204,7 +249,7 @@ Task<> FileSystem::set_attributes(InodeId inode, AttributeChanges changes) {
     if (changes.size) transaction.require_earlier_updates(rollback_count);
     return change_attributes(transaction, {inode}, changes);
   };
-  co_return co_await run_content_steps(*volume_, inode, std::ref(stage));
+  co_return co_await run_announced_steps(*volume_, inode, stage);
 }
 
 Task<> FileSystem::truncate(InodeId inode, uint64_t size) {
@@ -224,19 +269,19 @@ Task<> FileSystem::allocate_blocks(InodeId inode, uint64_t first_block, uint64_t
   // Out-of-range arguments stay out of range, without an overflow.
   const uint64_t offset = std::min(first_block, kMaxBlockCount + 1) * kBlockBytes;
   const uint64_t length = std::min(block_count, kMaxBlockCount) * kBlockBytes;
-  return run_transaction(*volume_, [=](Transaction& transaction) {
+  return run_announced_transaction(*volume_, inode, [=](Transaction& transaction) {
     return allocate_range(transaction, {inode}, offset, length, placement);
   });
 }
 
 Task<> FileSystem::allocate_bytes(InodeId inode, uint64_t offset, uint64_t length) {
-  return run_transaction(*volume_, [=](Transaction& transaction) {
+  return run_announced_transaction(*volume_, inode, [=](Transaction& transaction) {
     return allocate_range(transaction, {inode}, offset, length, {});
   });
 }
 
 Task<> FileSystem::free_blocks(InodeId inode, uint64_t first_block, uint64_t block_count) {
-  return run_content_steps(*volume_, inode, [=](Transaction& transaction) {
+  return run_announced_steps(*volume_, inode, [=](Transaction& transaction) {
     return punch_hole(transaction, inode, {first_block, block_count});
   });
 }

@@ -52,6 +52,11 @@ Task<Hold> add_hold(Transaction& transaction, const InodeUse& use, StateKind kin
   transaction.omit_fence();
   const Inode inode = co_await load_referable_inode(transaction, id);
   co_await count_added_hold(transaction, id, inode, kind);
+  if (transaction.get_volume().state.accepts_change_notices) {
+    // This can clear kLockWaiterFlag once, which is only a hint.
+    const Field flags = MINITX_INODE_FIELD(id, flags);
+    if ((inode.flags & kMountFlag) == 0) transaction.write(flags, view_bytes(kMountFlag));
+  }
   const ClientId client = co_await register_client(transaction.get_volume(), id.get_node_id(),
                                                    transaction.get_deadline());
   Hold hold = co_await create_hold(transaction, get_inode_address(id), client, kind,

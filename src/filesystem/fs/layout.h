@@ -122,6 +122,11 @@ struct InodeExtension {
 };
 inline constexpr uint8_t kValidExtension = 2;
 
+// A hint: an owner has waited long for a lock since the last unlock.
+inline constexpr uint8_t kLockWaiterFlag = 1;
+// The inode has had a hold that accepts notices; see change_notices.h. This flag is final.
+inline constexpr uint8_t kMountFlag = 2;
+
 struct Inode {
   // The type in the low 4 bits, then random bits, then kUnlinkedFlag. 0 if the inode is free.
   uint64_t generation = 0;
@@ -155,8 +160,7 @@ struct Inode {
     InodeExtension extension;  // Only a regular file has this field.
   };
   uint16_t permissions = 0;
-  // A hint: an owner has waited long for a lock since the last unlock.
-  uint8_t has_lock_waiter = 0;
+  uint8_t flags = 0;  // kLockWaiterFlag and kMountFlag.
   uint8_t extension_state = 0;
   uint32_t user_id = 0;
   uint32_t group_id = 0;

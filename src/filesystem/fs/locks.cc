@@ -108,15 +108,15 @@ Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& hold
   co_await store_locks(transaction, id, inode, locks, std::move(kept), added);
   const bool is_unlock = request.mode == LockMode::kUnlocked;
   if (is_unlock) {
-    const Address flag = MINITX_INODE_FIELD(id, has_lock_waiter).get_address();
-    transaction.read(flag, sizeof(inode.has_lock_waiter));
-    transaction.write_uncached(flag, view_bytes(uint8_t{0}));
+    const Address flag = MINITX_INODE_FIELD(id, flags).get_address();
+    transaction.read(flag, sizeof(inode.flags));
+    transaction.write_uncached(flag, view_bytes(uint8_t{0}), view_bytes(kLockWaiterFlag));
   } else {
     transaction.mark_as_cancellable();
   }
   std::vector<Bytes> reads;
   co_await commit_with_attributes(transaction, id, attributes, &reads);
-  if (is_unlock && parse_bytes<uint8_t>(reads[0]) != 0) {
+  if (is_unlock && (parse_bytes<uint8_t>(reads[0]) & kLockWaiterFlag) != 0) {
     volume.state.contended_generation = id.generation;
   }
   if (volume.state.get_lock_id() != client) {
@@ -129,8 +129,8 @@ Task<> store_ranges(Transaction& transaction, InodeId id, const OwnerLocks& hold
 
 Task<> set_waiter_flag(Transaction& transaction, InodeId id) {
   co_await expect_live_inode(transaction, id);
-  transaction.write_uncached(MINITX_INODE_FIELD(id, has_lock_waiter).get_address(),
-                             view_bytes(uint8_t{1}));
+  transaction.write_uncached(MINITX_INODE_FIELD(id, flags).get_address(),
+                             view_bytes(kLockWaiterFlag), view_bytes(kLockWaiterFlag));
   co_await transaction.commit();
   co_return kDone;
 }

@@ -153,6 +153,7 @@ Task<Attributes> create_inode(Transaction& transaction, Name name, uint32_t type
       inode.extension_state = kValidExtension;
     }
     inode.reference_count = 1;
+    if (volume.state.accepts_change_notices) inode.flags = kMountFlag;
   }
   transaction.create(address, view_bytes(inode));
   co_await insert_entry(transaction, probe, make_inode_id(address, inode.generation));

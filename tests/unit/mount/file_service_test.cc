@@ -1,5 +1,4 @@
 #include "mount_fixture.h"
-#include "unit/known_bugs.h"
 
 namespace minitx::mount {
 namespace {
@@ -39,9 +38,17 @@ TEST_F(FileServiceTest, NoHandleIsCachedWhileAnyMountHasAWriter) {
 }
 
 TEST_F(FileServiceTest, TheKernelHasTheSizeAfterAnAppendOfALibraryClient) {
+  const std::unique_ptr<fs::FileSystem> client = open_file_system();
+  // The client then caches an inode that has a hold, but none of a mount.
+  run_task(client->open_inode(file_));
+  run_task(client->write(file_, 0, "own"));
   open_file(node_id_, O_RDONLY);
-  run_task(fs_->append(file_, "new"));
-  EXPECT_KNOWN_BUG("POLL1", EXPECT_EQ(kernel_.inodes[node_id_].size, 6));
+  run_task(client->allocate_bytes(file_, 0, 4));
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 4);
+  run_task(client->append(file_, "new"));
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 7);
+  run_task(client->truncate(file_, 1));
+  EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
 }
 
 TEST_F(FileServiceTest, AWriteAtAStaleEndOfFileFailsOnce) {

@@ -37,6 +37,8 @@ class MountFixture : public fs::FileSystemFixture {
  protected:
   MountFixture() {
     kernel_.server = &server_;
+    // The updates of `fs_` then return before their notices, like those that race a request.
+    std::ignore = fs::MountInterface(*fs_);
     run_task(fs_->write(file_, 0, "old"));
   }
   ~MountFixture() override {
