@@ -299,6 +299,7 @@ Task<bool> KernelCache::correct_under_lock(const Request& lock_holder, NodePoint
 Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) {
   KernelInode& kernel = node->kernel;
   const uint64_t file_size = node->inode->attributes.size;
+  const uint64_t published_size = kernel.attributes.size;
 
   // The end of a write would raise the size again. A reload shows that the write has finished.
   const std::function<bool()> is_write_finished = [&] {
@@ -310,6 +311,8 @@ Task<bool> KernelCache::lower_size_during_fill(NodePointer node, uint64_t size) 
   }
   co_await context_.clock.wait_until(is_write_finished, kReloadTimeout);
   if (!is_write_finished() || node->inode->attributes.size != file_size) co_return false;
+  // The write has returned, so no later call may get the size from before it.
+  if (kernel.attributes.size > published_size) co_return false;
   // A running correction to this size stays valid.
   if (size != kernel.attributes.size || !kernel.is_outdated()) kernel.mark_outdated();
   kernel.attributes.size = std::min(kernel.attributes.size, size);
@@ -370,12 +373,15 @@ Task<Bytes> KernelCache::read_pages(NodePointer node, uint64_t offset, size_t le
     const uint64_t file_size = result.attributes.size;
     if (file_size < inode.attributes.size) continue;
     if (size < kernel.get_size_limit()) {
+      const uint64_t published_size = kernel.attributes.size;
       const bool is_lowered = co_await lower_size_during_fill(node, size);
       // The kernel discards each fetch until the caller of a truncation has applied its reply.
       const bool awaits_reply = size < kernel.unapplied_size && start_time < deadline;
       context_.requests.start_background_task(discard_result(apply_attributes(node, observed)));
-      if (file_size != inode.attributes.size || (is_lowered && size < kernel.attributes.size))
+      if (file_size != inode.attributes.size ||
+          kernel.attributes.size > (is_lowered ? size : published_size)) {
         continue;
+      }
       if (!is_lowered && size < kernel.get_size_limit()) {
         if (awaits_reply) {
           co_await context_.clock.sleep_for(kFillRetryDelay);
