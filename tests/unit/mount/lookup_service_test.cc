@@ -35,6 +35,7 @@ TEST_F(LookupServiceTest, ADirectoryKeepsItsNodeButARacingRenameIsRepeated) {
   kernel_.has_inode_lock = true;
   run_task(fs_->rename(root_, "second", root_, "third"));
   EXPECT_EQ(get_error_number(look_up("third")), ESTALE);
+  get_attributes(kRootNodeId);  // The kernel repeats the call from its permission check.
   EXPECT_EQ(get_node_id("third"), node_id);
 }
 
