@@ -79,9 +79,10 @@ Task<> run_announced_steps(Volume& volume, InodeId inode, Stage stage) {
 
 Task<WriteResult> run_write(Volume& volume, InodeId inode, uint64_t offset, Bytes data,
                             WriteMode mode) {
-  return run_announced_transaction(volume, inode, [=, data = std::move(data)](Transaction& transaction) {
-    return write_contents(transaction, {inode}, offset, data, mode);
-  });
+  return run_announced_transaction(
+      volume, inode, [=, data = std::move(data)](Transaction& transaction) {
+        return write_contents(transaction, {inode}, offset, data, mode);
+      });
 }
 
 Task<uint64_t> get_write_offset(Task<WriteResult> write) {

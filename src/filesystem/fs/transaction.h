@@ -48,7 +48,7 @@ struct AttemptHistory {
   bool lacks_gap_blocks = false;                   // See GapMap::store_changes.
   bool has_write_hold = false;                     // See run_content_steps.
   bool has_dropped_guesses = false;                // See Transaction::get_guess_deadline.
-  bool is_open_on_mount = false;  // See load_writable_file.
+  bool is_open_on_mount = false;                   // See load_writable_file.
   Cache::Pins pins;
 };
 

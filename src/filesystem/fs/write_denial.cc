@@ -49,7 +49,8 @@ Task<Inode> load_writable_file(Transaction& transaction, InodeId id) {
   if ((inode.flags & kMountFlag) != 0) {
     transaction.get_history().is_open_on_mount = true;
   } else {
-    transaction.expect(MINITX_INODE_FIELD(id, flags), view_bytes(uint8_t{0}), view_bytes(kMountFlag));
+    transaction.expect(MINITX_INODE_FIELD(id, flags), view_bytes(uint8_t{0}),
+                       view_bytes(kMountFlag));
   }
   co_return inode;
 }

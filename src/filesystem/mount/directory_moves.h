@@ -19,9 +19,9 @@ class DirectoryMoves {
   // Call before the reply to FUSE_GETATTR, which precedes each use of "..". It moves the dentry to
   // the parent in `attributes`, or fails with ESTALE.
   Task<> correct_parent(Request& request, NodePointer directory, fs::Attributes attributes);
-  // Call for both directories of a possible rename, before it takes its locks. The kernel refuses it
-  // without a request if the dentries show one name as an ancestor of the other. This never fails,
-  // and waits only briefly for the ancestors' nodes, which most such calls do not need.
+  // Call for both directories of a possible rename, before it takes its locks. The kernel refuses
+  // it without a request if the dentries show one name as an ancestor of the other. This never
+  // fails, and waits only briefly for the ancestors' nodes, which most such calls do not need.
   Task<> correct_ancestors(NodePointer directory, NodePointer request_directory);
   // Call before a lookup in `parent` returns `inode`. If that has been an ancestor of `parent`, the
   // kernel would fail with ELOOP.

@@ -32,8 +32,9 @@ class PathWalks {
     for (LookupResult& result : walk.results) result.follows_check = false;
   }
 
-  // Call at FUSE_GETATTR of a directory. Returns the directory of the thread's previous such request
-  // if no lookup has followed it, as between the two paths of a rename. Otherwise returns 0.
+  // Call at FUSE_GETATTR of a directory. Returns the directory of the thread's previous such
+  // request if no lookup has followed it, as between the two paths of a rename. Otherwise returns
+  // 0.
   FuseNodeId exchange_checked_directory(const Caller& caller, FuseNodeId node_id) {
     Walk& walk = walks_[caller.thread_id];
     walk.use_time = context_.clock.get_time();

@@ -169,6 +169,23 @@ TEST_F(KernelCacheTest, ARaiseWaitsForTheFetchThatHasLoweredTheSize) {
   EXPECT_EQ(kernel_.inodes[node_id_].size, 4);
 }
 
+TEST_F(KernelCacheTest, AFillThatHasWaitedForAWriteRestoresNoEarlierSize) {
+  ASSERT_EQ(write_file(open_file(node_id_, O_RDWR), 3, "new"), 0);
+  kernel_.has_inode_lock = true;
+  run_task(fs_->truncate(file_, 1));
+  get_attributes(node_id_);
+  run_task(fs_->append(file_, "new"));
+  const Call& fill = start_call(server_.files, &FileService::read_file, node_id_, 0, 4096, true);
+  cluster_.run_for(10ms);
+  kernel_.has_inode_lock = false;
+  get_attributes(node_id_);
+  while (!fill.reply) {
+    ASSERT_EQ(kernel_.inodes[node_id_].size, 4);
+    cluster_.poll(1ms);
+  }
+  EXPECT_EQ(std::get<Bytes>(*fill.reply), "onew");
+}
+
 TEST_F(KernelCacheTest, AShortFillDuringARefusalCausesNoSecondRefusal) {
   open_file(node_id_, O_RDWR);
   run_task(fs_->truncate(file_, 1));
