@@ -16,6 +16,8 @@ It gives up requirement R1 of [mount-kernel-limits.md](mount-kernel-limits.md). 
 Two mounts that write one file each hold their kernel's inode lock while they wait for the other. So an acknowledgment does not wait for that lock while its holder waits for other mounts:
 it drops the pages and corrects the size without the lock, and the holder's reply does the rest.
 
+A library client waits in the same way. A final flag in the inode shows that a mount has opened the file, so the updates of other files take no further exchange. A `chown` by a library client does not wait.
+
 **Failed attempt.** The first acknowledgment was a copy of the hold's notice count. A mount that opened and closed a writer without pause replaced its hold before each acknowledgment, and another mount's
 write timed out. It is now the inode's update count, which each new hold inherits.
 
@@ -48,5 +50,5 @@ at `i_size`, before its first request. So no protocol between the mounts can pre
   Two loops of bash's `echo data > file` still failed 39 to 47 times in 200 each, and 21 to 36 times before.
 - An `ftruncate` to `n` equals `fuse_do_truncate`, the cleanup of `fuse_direct_IO`. It cannot count as preceding the other update either, because a third mount may have read that update before the call began.
 
-**Tests.** `test_mount_notices.py`, `test_a_read_at_the_kernel_size_sees_an_append_at_once`, `test_an_idle_private_mapping_shows_a_change_at_once`, `test_an_update_at_an_old_end_of_file_needs_no_repetition`,
+**Tests.** `test_mount_notices.py`, `TheKernelHasTheSizeAfterAnAppendOfALibraryClient`, `test_a_read_at_the_kernel_size_sees_an_append_at_once`, `test_an_idle_private_mapping_shows_a_change_at_once`, `test_an_update_at_an_old_end_of_file_needs_no_repetition`,
 `test_the_offset_after_an_append_follows_the_size_of_another_mount`, `test_rwf_append_follows_an_extension_by_another_mount`.

@@ -35,7 +35,7 @@ In a probe on Linux 7.3, a mount got `SIGSTOP` while a directory was open and wa
 |---|---|---|
 | A lock of a directory excludes only its own mount | It sends no request. | Hold a lock in the mount whenever another mount has the directory open, which refuses locks that have no conflict. |
 | `getcwd` and `/proc/self/fd` show the old path until a lookup of the new one, or a use of a directory whose parent has changed | They send no request. | Make each rename wait for every mount that knows the directory, which a paused mount defeats. |
-| A `rename` of a former ancestor into a descriptor below a moved directory gives `EINVAL` | `lock_rename` searches the dentries, and no request names the moved directory. | Validate all ancestors at each `FUSE_GETATTR`. This one is a matter of cost. |
+| A `rename` of a former ancestor into a descriptor below a moved directory gives `EINVAL` | `lock_rename` searches the dentries, and no request names the moved directory. | Validate all ancestors at each `FUSE_GETATTR`. This one is [fixed](bugs/KB15-W33-W34.md). |
 
 ## File data and sizes
 
@@ -105,4 +105,4 @@ Write-only descriptors are now polled too, so the old size is at most 10 s old.
 
 After a failed asynchronous write, the kernel truncates the file to its own size, also if the write sent no request. That request equals an `ftruncate`.
 The resulting `EINTR` is not forced, except in a race: an `ftruncate` first sends `FUSE_GETXATTR`, during which the mount could correct the size. An attempt did so, and at least 10 of 20 such calls then succeeded at once, against none.
-It is not kept: with it, `test_sendfile_ends_at_the_size_after_an_append_races_a_truncation` failed in 7 of 96 runs, and without it in none of 64. Probably the slower truncation exposes POLL1 more often.
+It is not kept: with it, `test_sendfile_ends_at_the_size_after_an_append_races_a_truncation` failed in 7 of 96 runs, and without it in none of 64. That was a bug of page fills, which [FZ6](bugs/FZ6.md) describes. The change notices have since made the attempt unnecessary.

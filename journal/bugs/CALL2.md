@@ -8,9 +8,9 @@
 
 **Fix.** It covers them: an explicit time needs the owner, and the current time needs the owner or write permission.
 
-The kernel refused the new owner without a request. A `chown` now waits until the other mounts that have the file open have corrected their kernels; see [mount-change-notices.md](../mount-change-notices.md).
+The kernel refused the new owner without a request. A mount's `chown` now waits until the other mounts that have the file open have corrected their kernels; see [mount-change-notices.md](../mount-change-notices.md).
 
-**What remains.** A directory and an `O_PATH` descriptor have no hold, so their new owner still gets `EPERM` until a `stat`.
+**What remains.** A directory and an `O_PATH` descriptor have no hold, so their new owner still gets `EPERM` until a `stat`. So does that of a library client's `chown`, until the next poll.
 
 **Cost.** One more read when a user other than root sets a time.
 

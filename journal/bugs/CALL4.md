@@ -7,6 +7,10 @@
 **Cause.** The lookup finds no name, and the create finds a link. Its reply can only open a regular file, so the mount answers `ESTALE`, after which the kernel repeats the call once.
 The second attempt can lose the same race.
 
-**Not tried.** The repeated lookup could create the file itself. But a lookup does not name its system call, so a later `stat` could create a file, and the kernel would check the new file's mode against its creator.
+**Fix.** A create that may be the repetition does not give up at a link: it waits up to 500 ms for that link's removal, and tries again.
 
-**Test.** `test_a_create_that_races_a_new_symbolic_link_opens_a_file`, an expected failure.
+**What remains.** If the second link stays, the call still gives `ESTALE`. The repeated lookup could create the file or return the first link, but a lookup does not name its system call, so a later `stat` could get that result.
+
+**Cost.** That error comes 500 ms later.
+
+**Tests.** `test_a_create_that_races_a_new_symbolic_link_opens_a_file`, and `ACreateThatLosesTwoRacesAgainstSymbolicLinksOpensAFile`, whose last step is an expected failure.

@@ -11,7 +11,8 @@
 namespace minitx::fs {
 
 // Like load_regular_file, and expects that no client executes the file. Fails with ETXTBSY. If the
-// result has no reference, it expects that too.
+// result has no reference, it expects that too. Outside a mount, it sets
+// AttemptHistory::is_open_on_mount unless it expects that no mount has the file open.
 Task<Inode> load_writable_file(Transaction& transaction, InodeId id);
 
 // These two functions account for a hold in the count. The first fails with ETXTBSY if the count

@@ -1,6 +1,6 @@
-// Polls the open files for the updates that send no notice (see notice_service.h): those of library
-// clients, and those that have timed out. No writer waits for these polls: they only bound how long
-// the kernel stays behind.
+// Polls the open files for the updates that send no notice (see notice_service.h), such as those
+// whose client has timed out or died. No writer waits for these polls: they only bound how long the
+// kernel stays behind.
 #pragma once
 
 #include "mount/context.h"
