@@ -1,14 +1,12 @@
 """Removals and renames that race those of another mount."""
 
 import contextlib
-import errno
 import os
 import stat
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     mount_twice,
