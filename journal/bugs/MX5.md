@@ -8,11 +8,11 @@
 
 **Fix.** `PathWalks` records the shared nodes that a thread has found since its last permission check of a directory. Only a second lookup of such a node gives `ESTALE`.
 
-Outside the mount's PID namespace all threads have id 0, so such a lookup can belong to either call. It now returns a *placeholder*: a further node, whose `FUSE_GETATTR` gives `ESTALE`.
-A `mkdir` then gives `EEXIST`, a rename sees two inodes and sends its request, and each other use repeats its lookup.
+**What remains.** Outside the mount's PID namespace all threads have id 0, so the error stays after any such thread has looked up the old name. Without it, two equal renames could both succeed.
 
-**What remains.** A FIFO or socket still gives `ESTALE` there. An `O_PATH` open that gets a placeholder, which takes a concurrent update of the parent, gives `ESTALE` until it is reopened.
+**Failed attempt.** Such a lookup returned a further node, whose `FUSE_GETATTR` gave `ESTALE`. A `mkdir` then gave `EEXIST`. But an `O_PATH` open sends no request after its lookup, and kept that node:
+beside other updates of the parent, `cp FILES DIRECTORY` failed in 35 of 35 runs.
 
 **Cost.** None.
 
-**Tests.** `test_a_new_name_of_a_directory_gives_eexist`, `test_the_new_name_of_a_directory_can_be_moved_or_removed`, `ARacingRenameWithoutAThreadIdGetsAPlaceholder`.
+**Test.** `test_a_new_name_of_a_directory_gives_eexist`.

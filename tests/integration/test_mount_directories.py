@@ -235,32 +235,15 @@ def test_a_renamed_directory_is_usable_during_local_updates_of_its_parent(mount_
 
 @pytest.mark.parametrize("create", [os.mkdir, os.mkfifo, lambda path: os.symlink("target", path)])
 @with_mount_modes("default", "pid-namespace")
-def test_a_new_name_of_a_directory_gives_eexist(mount_points, create):
+def test_a_new_name_of_a_directory_gives_eexist(mount_points, mount_mode, create):
     left, right = mount_points
     (left / "shot.tmp").mkdir()
     assert (left / "shot.tmp").is_dir()
     (right / "shot.tmp").rename(right / "shot")
-    assert get_error_number(create, left / "shot") == errno.EEXIST
-    (left / "shot/frame").touch()
-    assert os.listdir(right / "shot") == ["frame"]
-
-
-@pytest.mark.parametrize("new_name", [None, "final", "parent/final"])
-@with_mount_modes("pid-namespace")
-def test_the_new_name_of_a_directory_can_be_moved_or_removed(mount_points, new_name):
-    left, right = mount_points
-    for name in ["parent", "shot.tmp"]:
-        (left / name).mkdir()
-    with open_descriptor(left / "shot.tmp") as directory:
-        (right / "shot.tmp").rename(right / "shot")
-        if new_name is None:
-            (left / "shot").rmdir()
-            assert os.listdir(directory) == []
-        else:
-            (left / "shot").rename(left / new_name)
-            assert os.stat("..", dir_fd=directory).st_ino == (right / new_name).parent.stat().st_ino
-            assert (left / new_name).stat().st_ino == os.fstat(directory).st_ino
-    assert not (left / "shot").exists()
+    error_number = get_error_number(create, left / "shot")
+    assert error_number in [errno.EEXIST, errno.ESTALE]
+    with expect_known_bug("MX5") if mount_mode == "pid-namespace" else contextlib.nullcontext():
+        assert error_number == errno.EEXIST
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])

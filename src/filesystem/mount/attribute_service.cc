@@ -70,8 +70,6 @@ fs::UpdateOptions make_update_options(const Request& request, const KernelInode&
 Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, AttributeUse use) {
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
-  if (node->is_placeholder)
-    co_return fs::make_errno(ESTALE, "another client has moved inode_number={}", inode.number);
   if (use == AttributeUse::kSeek) node->kernel.record_locked_request();
   // The kernel sends this request after FUSE_CREATE, within the same open.
   if (node->creating_handle_id != 0) request.record_other_effect();

@@ -112,8 +112,7 @@ Task<std::string> LookupService::retain_inode(Name name, fs::InodeId inode) {
   co_return std::string();
 }
 
-Task<> LookupService::check_shared_node(Request& request, Name name, fs::Attributes found) {
-  const Caller& caller = request.get_caller();
+Task<> LookupService::check_shared_node(Caller caller, Name name, fs::Attributes found) {
   NodeTable& nodes = context_.nodes;
   const NodePointer node = nodes.find_shared_node(found.inode);
   const std::optional<Name> earlier_name =
@@ -134,12 +133,6 @@ Task<> LookupService::check_shared_node(Request& request, Name name, fs::Attribu
   } else {
     if (nodes.find_node(*earlier_name) == node) nodes.remove_name(*earlier_name);
     if (caller.thread_id == kUnknownThreadId) node->anonymous_name.reset();
-    // Without a thread id, the call can also be a mkdir, which the kernel does not repeat.
-    if (caller.thread_id == kUnknownThreadId && node->is_directory()) {
-      const NodePointer placeholder = nodes.add_placeholder(found);
-      if (!request.send_reply(EntryReply{placeholder->id, {found}}))
-        references_.drop_lookups(placeholder, 1);
-    }
   }
   co_return fs::make_errno(ESTALE, "another client has moved inode_number={} to name=\"{}\"",
                            found.inode.number, name.name);
@@ -167,7 +160,7 @@ Task<> LookupService::look_up(Request& request, Name name) {
     fs::Result<std::string> link_target = co_await retain_inode(name, found.inode).capture();
     if (request.has_reply()) co_return kDone;
     if (link_target.ok()) {
-      co_await check_shared_node(request, name, found);
+      co_await check_shared_node(caller, name, found);
       if (S_ISDIR(found.mode)) co_await moves_.prevent_cycle(request, parent, found.inode);
       co_await send_entry(request, std::move(name), found, *std::move(link_target));
       co_return kDone;

@@ -42,8 +42,8 @@ class LookupService {
   // directory does not wait for that directory's node. `*request` is null once that wait has ended.
   Task<> reply_from_parent(std::shared_ptr<Request*> request, fs::InodeId directory, Name name);
   // Fails with ESTALE if the caller may have found the node of `found` under another name of the
-  // same rename. It can first reply with a placeholder.
-  Task<> check_shared_node(Request& request, Name name, fs::Attributes found);
+  // same rename.
+  Task<> check_shared_node(Caller caller, Name name, fs::Attributes found);
 
   Context& context_;
   KernelCache& cache_;

@@ -65,7 +65,7 @@ NodePointer NodeTable::create_node(const fs::Attributes& attributes) {
   ++inode->node_count;
   const FuseNodeId id = next_id_++;
   if (S_ISDIR(attributes.mode) || S_ISFIFO(attributes.mode) || S_ISSOCK(attributes.mode)) {
-    shared_ids_.try_emplace(attributes.inode.generation, id);
+    shared_ids_[attributes.inode.generation] = id;
   }
   return nodes_[id] = std::make_shared<Node>(
              Node{.id = id, .inode = inode, .kernel = {.attributes = inode->attributes}});
@@ -84,13 +84,6 @@ NodePointer NodeTable::record_name(const Name& name, const fs::Attributes& attri
   return node;
 }
 
-NodePointer NodeTable::add_placeholder(const fs::Attributes& attributes) {
-  NodePointer node = create_node(attributes);
-  node->is_placeholder = true;
-  node->lookup_count = 1;
-  return node;
-}
-
 bool NodeTable::drop_lookups(Node& node, uint64_t lookup_count) {
   if (node.id == kRootNodeId) return false;
   node.lookup_count -= lookup_count;
@@ -105,7 +98,7 @@ void NodeTable::erase_unused_nodes(FuseNodeId id) {
     const Node& node = *get_node(id);
     if (node.lookup_count > 0 || node.child_count > 0) return;
     if (has_name(node)) remove_name(node.name);
-    if (!node.is_placeholder) shared_ids_.erase(node.get_inode_id().generation);
+    shared_ids_.erase(node.get_inode_id().generation);
     if (--node.inode->node_count == 0) inodes_by_generation_.erase(node.get_inode_id().generation);
     nodes_.erase(std::exchange(id, node.name.parent_id));
     add_to_child_count(id, -1);

@@ -96,8 +96,6 @@ struct Node {
   std::optional<Name> anonymous_name;
   // The inode is freed, so another one can have its inode number.
   bool is_freed = false;
-  // See NodeTable::add_placeholder.
-  bool is_placeholder = false;
   // The kernel's inode could not be corrected, so the next lookup of `name` returns a new node.
   bool is_retired = false;
 };
@@ -132,10 +130,6 @@ class NodeTable {
 
   // Finds or creates the node of `name`. The caller must count a lookup, or give it a child.
   NodePointer record_name(const Name& name, const fs::Attributes& attributes);
-  // Returns a further node of a directory, with one lookup and no name. It only shows the kernel
-  // that a name exists: each use fails with ESTALE, after which the kernel repeats its lookup.
-  // Precondition: find_shared_node finds the directory.
-  NodePointer add_placeholder(const fs::Attributes& attributes);
   // Returns whether the kernel has now forgotten the node. A directory stays in the table while it
   // has children, because an inotify watch keeps a kernel inode but not its parent.
   bool drop_lookups(Node& node, uint64_t lookup_count);

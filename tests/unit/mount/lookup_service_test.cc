@@ -26,7 +26,6 @@ TEST_F(LookupServiceTest, ANodeFollowsTheMountsOwnRename) {
 }
 
 TEST_F(LookupServiceTest, ADirectoryKeepsItsNodeButARacingRenameIsRepeated) {
-  caller_.thread_id = 1;
   create_directory(root_, "first");
   const FuseNodeId node_id = get_node_id("first");
   run_task(fs_->rename(root_, "first", root_, "second"));
@@ -35,7 +34,6 @@ TEST_F(LookupServiceTest, ADirectoryKeepsItsNodeButARacingRenameIsRepeated) {
   kernel_.has_inode_lock = true;
   run_task(fs_->rename(root_, "second", root_, "third"));
   EXPECT_EQ(get_error_number(look_up("third")), ESTALE);
-  get_attributes(kRootNodeId);  // The kernel repeats the call from its permission check.
   EXPECT_EQ(get_node_id("third"), node_id);
 }
 
@@ -68,14 +66,10 @@ INSTANTIATE_TEST_SUITE_P(, RevalidationTest, testing::Values(kUnknownThreadId, 7
 
 TEST_P(RevalidationTest, TheSecondOfTwoEqualRenamesDoesNotFindOneNodeTwice) {
   create_directory(root_, "first");
-  const FuseNodeId node_id = get_node_id("first");
+  look_up("first");
   run_task(fs_->rename(root_, "first", root_, "second"));
   revalidate_name("first");
-  if (GetParam() == kUnknownThreadId) {
-    EXPECT_NE(get_node_id("second"), node_id);
-  } else {
-    EXPECT_EQ(get_error_number(look_up("second")), ESTALE);
-  }
+  EXPECT_EQ(get_error_number(look_up("second")), ESTALE);
 }
 
 TEST_P(RevalidationTest, RemovalSucceedsOnlyForTheDirectoryThatTheKernelMarks) {
@@ -131,21 +125,6 @@ TEST_P(RevalidationTest, TheStickyBitProtectsAFileThatOnlyAnotherProcessHasFound
   const Reply reply = run_call(server_.names, &NameService::remove_name, make_name("file"), false);
   EXPECT_EQ(get_error_number(reply), ESTALE);
   EXPECT_THAT(list_names(root_), ElementsAre("file"));
-}
-
-TEST_F(LookupServiceTest, ARacingRenameWithoutAThreadIdGetsAPlaceholder) {
-  create_directory(root_, "first");
-  const FuseNodeId node_id = get_node_id("first");
-  kernel_.has_inode_lock = true;
-  run_task(fs_->rename(root_, "first", root_, "second"));
-  const FuseNodeId placeholder_id = get_node_id("second");
-  ASSERT_NE(placeholder_id, node_id);
-  EXPECT_EQ(get_error_number(get_attributes(placeholder_id)), ESTALE);
-  EXPECT_EQ(get_error_number(run_call(server_.names, &NameService::move_name, make_name("first"),
-                                      make_name("second"), 0)),
-            ENOENT);
-  forget_node(placeholder_id);
-  EXPECT_EQ(get_node_id("second"), node_id);
 }
 
 TEST_F(LookupServiceTest, ACreateThatLosesTwoRacesAgainstSymbolicLinksOpensAFile) {
