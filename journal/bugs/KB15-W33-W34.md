@@ -41,5 +41,5 @@ A write above 1,020 KiB was not atomic either. The method of [MNT5](MNT5.md) has
 **Change notices.** The kernel's size now includes each update of another mount that has returned, so only a racing call gets an old offset. See [mount-change-notices.md](../mount-change-notices.md).
 
 **Former ancestors.** Between its two paths, a rename requests the attributes of two directories without a lookup in between. At such a pair of requests, the mount now validates the ancestors of both, which takes one read for each and about 1 ms.
-It waits at most 250 ms for their nodes, and callers without a thread id can hide each other's pairs; `EINVAL` remains in those cases.
+It waits at most 250 ms for their nodes, and not at all while an earlier validation still waits. Also, callers without a thread id can hide each other's pairs; `EINVAL` remains in those cases.
 The tests are `test_a_former_ancestor_can_move_into_an_open_directory` and `test_an_entry_of_an_open_directory_can_replace_a_former_ancestor`.

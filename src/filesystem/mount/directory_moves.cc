@@ -72,11 +72,14 @@ Task<> DirectoryMoves::check_ancestors(NodePointer node, std::shared_ptr<Ancesto
 
 Task<> DirectoryMoves::correct_ancestors(NodePointer directory, NodePointer request_directory) {
   if (directory->id == kRootNodeId || directory->name.parent_id == kRootNodeId) co_return kDone;
+  // An unavailable node must not delay each call.
+  if (overdue_state_ && *overdue_state_ == AncestorState::kUnknown) co_return kDone;
   const auto state = std::make_shared<AncestorState>(AncestorState::kUnknown);
   context_.requests.start_background_task(check_ancestors(directory, state));
   const std::function<bool()> is_checked = [&] { return *state != AncestorState::kUnknown; };
   const Duration timeout = context_.options.timeout / 8;
   co_await context_.clock.wait_until(is_checked, std::min(kAncestorTimeout, timeout));
+  if (*state == AncestorState::kUnknown) overdue_state_ = state;
   if (*state == AncestorState::kMoved) {
     co_await wait_for_move(directory, request_directory, kLockProbeDelay,
                            std::min(kMoveTimeout, timeout));

@@ -69,6 +69,8 @@ class DirectoryMoves {
   Context& context_;
   std::map<std::pair<ThreadId, FuseNodeId>, Retry> retries_;
   absl::flat_hash_map<Name, Retry> lost_names_;
+  // The state of the last check_ancestors that has exceeded its timeout, or null.
+  std::shared_ptr<AncestorState> overdue_state_;
 };
 
 }  // namespace minitx::mount
