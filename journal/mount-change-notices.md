@@ -32,7 +32,8 @@ These are the medians of 200 appends of 100 bytes on one node, in two alternatin
 | Has it open for writing | 0.8 and 0.5 ms | 8.3 and 6.3 ms |
 
 Each update takes one more read, and two more syncs if another mount has the file open. The first update after an idle period waits for an eighth of that period, up to 1 s.
-An idle open file costs one read per second, against one per 10 s. A dead, paused or cut-off mount delays the updates of its open files for its `--client-timeout`, and for as long as the node of its record is down.
+An idle open file costs one read per second, against one per 10 s. A dead, paused or cut-off mount delays the updates of its open files for its `--client-timeout`. One that is cut off from only the file's node never expires, and delays each update by 1.5 times that.
+Without that bound, an independent model-run test got `EIO` for each write in such a partition. A library client's hold from before a mount's first open lies outside the inode's group, and makes each update of a client without an open scan the node: 11 ms against 0.7 ms with 15,000 open files.
 
 ## What remains
 
@@ -40,6 +41,7 @@ An idle open file costs one read per second, against one per 10 s. A dead, pause
 |---|---|
 | An update that *races* another mount's: the offset after an append (KB15), `RWF_APPEND` and `RWF_NOAPPEND` (KB2), `EINTR` at the old end (TRUNC1) | FUSE forces these; see below. |
 | A mount that has expired (W34) | A paused process cannot correct its kernel, and no page or size of FUSE has a timeout that these calls check. |
+| A truncation during a `fallocate` or truncation of the other mount | The kernel discards each fetch then, and that call cannot end before its own wait. Its reply corrects the size. |
 | An update that has timed out | Its caller got `EIO`. The poll of each open file still applies it within 10 s. |
 
 In a race, two kernels both have the size `n`, and each starts a write before either mount has got a request. `fuse_direct_write_iter` calls `generic_write_checks`, which fixes the offset of an append

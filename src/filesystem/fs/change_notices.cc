@@ -21,6 +21,8 @@ constexpr Duration kErrorDelay = std::chrono::milliseconds(100);
 // A scan finds each hold that exists throughout it, and the second one a replacement of a hold.
 constexpr int kMaxScanCount = 2;
 
+// By nonce.
+using ClientTimeouts = absl::flat_hash_map<uint64_t, Duration>;
 using AddressSet = absl::btree_set<Address>;
 
 // Some references of an inode, as of one instant.
@@ -160,9 +162,12 @@ Task<std::vector<StoredReference>> advance_announcement(Volume& volume,
 }
 
 // The node of a live client's record can be unavailable, so no wait for a notice may await this.
-Task<> release_if_expired(Volume& volume, StoredReference hold) {
-  const bool is_alive = co_await is_client_alive(volume, hold.reference.client);
-  if (!is_alive) co_return co_await release_reference(volume, hold);
+Task<> release_if_expired(Volume& volume, StoredReference hold,
+                          std::shared_ptr<ClientTimeouts> timeouts) {
+  const std::optional<Duration> timeout =
+      co_await read_client_timeout(volume, hold.reference.client);
+  if (!timeout) co_return co_await release_reference(volume, hold);
+  (*timeouts)[hold.reference.client.nonce] = *timeout;
   watch_client(volume, hold.reference.client);
   co_return kDone;
 }
@@ -179,14 +184,23 @@ Task<> announce_change(Volume& volume, InodeId inode, std::function<bool()> is_c
   }
   Duration wait_duration = {};
   Duration next_check = kLivenessCheckInterval;
+  const auto timeouts = std::make_shared<ClientTimeouts>();
+  const uint64_t key_mask = volume.random();
+  // A client that reaches the node of its record, but not that of the inode, never expires.
+  const auto is_overdue = [&](const StoredReference& hold) {
+    const auto entry = timeouts->find(hold.reference.client.nonce);
+    const Duration timeout =
+        entry != timeouts->end() ? entry->second : volume.options.client_timeout;
+    return wait_duration >= std::max(timeout + timeout / 2, 4 * kLivenessCheckInterval);
+  };
   while (!is_cancelled()) {
     const auto holds = co_await advance_announcement(volume, announcement).capture();
-    if (holds.ok() && holds->empty()) break;
+    if (holds.ok() && std::ranges::all_of(*holds, is_overdue)) break;
     if (holds.ok() && wait_duration >= next_check) {
       next_check = wait_duration + kLivenessCheckInterval;
       for (const StoredReference& hold : *holds)
-        volume.state.tasks.start(hold.reference.token | kMinNonce,
-                                 release_if_expired(volume, hold));
+        volume.state.tasks.start((hold.reference.token ^ key_mask) | kMinNonce,
+                                 release_if_expired(volume, hold, timeouts));
     }
     const Duration delay =
         holds.ok() ? std::clamp(wait_duration / kWaitDivisor, kMinPollDelay, kMaxPollDelay)

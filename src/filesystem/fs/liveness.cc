@@ -370,6 +370,12 @@ Task<bool> is_client_alive(Volume& volume, ClientId id, std::optional<Deadline> 
   co_return id != ClientId() && record.id == id;
 }
 
+Task<std::optional<Duration>> read_client_timeout(Volume& volume, ClientId id) {
+  const ClientRecord record = co_await read_client_record(volume, id);
+  if (record.id != id) co_return std::nullopt;
+  co_return Duration(record.timeout_ns);
+}
+
 void watch_client(Volume& volume, ClientId id) {
   if (!volume.state.owns_record(id))
     volume.state.tasks.start(id.nonce, expire_if_unresponsive(volume, id));

@@ -37,6 +37,8 @@ Error make_lost_locks_error(const Volume& volume);
 // Returns false if the client has ended or expired, which is final.
 Task<bool> is_client_alive(Volume& volume, ClientId id,
                            std::optional<Deadline> deadline = std::nullopt);
+// Returns the client's timeout, or std::nullopt if it has ended or expired.
+Task<std::optional<Duration>> read_client_timeout(Volume& volume, ClientId id);
 // Starts a task with the key `id.nonce` that ends once the client sends a heartbeat, or expires it.
 void watch_client(Volume& volume, ClientId id);
 

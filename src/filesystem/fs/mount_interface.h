@@ -92,8 +92,8 @@ class MountInterface {
   // Call once `notice.attributes` are applied.
   Task<> acknowledge_change_notice(ChangeNotice notice) const;
   // Waits until each other client that accepts notices and has a hold on `inode` has acknowledged
-  // attributes from after this call, has released the inode or has expired. It has no timeout and
-  // never fails, but it ends once `is_cancelled` returns true.
+  // attributes from after this call, has released the inode, has expired or has exceeded its
+  // client timeout by half. It never fails, and it also ends once `is_cancelled` returns true.
   Task<> announce_change(InodeId inode, std::function<bool()> is_cancelled) const;
 
   // Ends each running or later wait for an unknown outcome after `timeout`, with EINPROGRESS.

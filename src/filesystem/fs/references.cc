@@ -131,10 +131,10 @@ LockIndex link_locks(Transaction& transaction, const std::vector<StoredReference
   return next_index;
 }
 
-// A mount prefers the group of `inode`, which announce_change searches first.
+// Prefers the group of an `inode` that mounts use, because announce_change searches it first.
 Task<Address> claim_reference_record(Transaction& transaction, Address inode) {
   Volume& volume = transaction.get_volume();
-  if (volume.state.accepts_change_notices &&
+  if ((volume.state.accepts_change_notices || transaction.get_history().is_open_on_mount) &&
       transaction.get_history().lost_claim_count < kMaxNearbyGuessCount) {
     volume.free_space.add_random_unit(Table::kStates, get_containing_group(inode));
   }
@@ -198,6 +198,7 @@ Task<Inode> load_referenced_inode(Transaction& transaction, const StoredReferenc
 
 Task<Inode> load_referable_inode(Transaction& transaction, InodeId id) {
   const Inode inode = co_await load_inode(transaction, id);
+  if ((inode.flags & kMountFlag) != 0) transaction.get_history().is_open_on_mount = true;
   if (inode.is_unlinked()) {
     expect_reference_count(transaction, id, inode);
     // Only format version 1 has such inodes, which may have lost some of their blocks.

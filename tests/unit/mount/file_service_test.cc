@@ -1,3 +1,4 @@
+#include "fs/volume.h"
 #include "mount_fixture.h"
 
 namespace minitx::mount {
@@ -49,6 +50,18 @@ TEST_F(FileServiceTest, TheKernelHasTheSizeAfterAnAppendOfALibraryClient) {
   EXPECT_EQ(kernel_.inodes[node_id_].size, 7);
   run_task(client->truncate(file_, 1));
   EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
+}
+
+TEST_F(FileServiceTest, AMountThatNeverAcknowledgesDelaysAWriteOnlyBriefly) {
+  const std::unique_ptr<fs::FileSystem> silent = open_file_system();
+  fs::MountInterface(*silent).accept_change_notices();
+  run_task(silent->open_inode(file_));
+  const Call& call = start_call(server_.files, &FileService::write_file,
+                                open_file(node_id_, O_WRONLY), 0, "new", 0);
+  run_for(silent->get_volume().options.client_timeout);
+  EXPECT_FALSE(call.reply);
+  run_for(silent->get_volume().options.client_timeout + 2s);
+  EXPECT_EQ(get_error_number(call.reply.value_or(StatusReply{EIO})), 0);
 }
 
 TEST_F(FileServiceTest, AWriteAtAStaleEndOfFileFailsOnce) {
