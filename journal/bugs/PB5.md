@@ -6,8 +6,8 @@
 
 **Cause.** The kernel keeps leases in its own inode. FUSE has no request for them, so the mount can neither refuse a lease nor learn of one.
 
-**Fix.** At each [notice](../mount-change-notices.md), and at a write through another name, a helper opens the node with `O_ACCMODE | O_NONBLOCK` until that no longer gives `EWOULDBLOCK`.
-`break_lease` takes that open for a writer's, but it counts as none. The write returns after the holder has released its lease, or after the kernel's `lease-break-time`.
+**Fix.** At each [notice](../mount-change-notices.md), and at a write through another name, a helper opens the node with `O_ACCMODE | O_NONBLOCK`.
+`break_lease` takes that open for a writer's, but it counts as none. After `EWOULDBLOCK`, the helper waits in a real open for writing; repeating the first open let a holder renew its lease for ever. The write returns after the holder has released its lease, or after the kernel's `lease-break-time` or 1.5 client timeouts.
 
 **What remains.** The lease breaks after the commit of a write and not at its open, so a reader on another mount breaks no write lease. Each open would have to wait for each mount that has the file open, because none knows of its own leases:
 with 4,000 mounts on one library, that is 8 million notices. A mount that may not read and write the file breaks no lease.

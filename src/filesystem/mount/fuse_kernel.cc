@@ -203,9 +203,17 @@ Task<bool> FuseKernel::force_attributes(NodeLocation location) {
   return run_helper(std::move(location), send_empty_setattr, kHelperTimeout);
 }
 
-Task<bool> FuseKernel::break_leases(NodeLocation location) {
+Task<> FuseKernel::break_leases(NodeLocation location) {
   location.may_use_alias = false;  // As in invalidate_pages.
-  return run_helper(std::move(location), start_lease_break, kHelperTimeout);
+  const Job job = [this, location](JobState& state) {
+    return run_on_node(location_, location, [&](int descriptor) {
+      if (!start_lease_break(descriptor)) return true;
+      state.may_deadlock = false;
+      return wait_for_lease_break(descriptor);
+    });
+  };
+  co_await run_job(job, kHelperTimeout);
+  co_return kDone;
 }
 
 Task<bool> FuseKernel::is_directory_unlocked(NodeLocation location) {

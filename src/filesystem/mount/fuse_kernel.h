@@ -41,7 +41,7 @@ class FuseKernel final : public Kernel {
   Task<> raise_size(NodeLocation location, uint64_t size) override;
   Task<bool> fetch_attributes(NodeLocation location) override;
   Task<bool> force_attributes(NodeLocation location) override;
-  Task<bool> break_leases(NodeLocation location) override;
+  Task<> break_leases(NodeLocation location) override;
   Task<bool> is_directory_unlocked(NodeLocation location) override;
   Task<PathState> look_up_path(NodeLocation location) override;
   Task<> rename_dentry(DentryRename rename) override;

@@ -99,9 +99,9 @@ FileDescriptor open_node(const MountLocation& mount, const NodeLocation& node) {
 }
 
 // Opens and closes the file of `descriptor`, and returns the error number or 0.
-int reopen_file(int descriptor, int access_mode) {
+int reopen_file(int descriptor, int open_flags) {
   const std::string path = "/proc/thread-self/fd/" + std::to_string(descriptor);
-  const FileDescriptor file(open(path.c_str(), access_mode | O_NONBLOCK));
+  const FileDescriptor file(open(path.c_str(), open_flags));
   return file.is_open() ? 0 : errno;
 }
 
@@ -162,9 +162,13 @@ bool stat_until_applied(int descriptor, HelperReplies& replies) {
   return false;
 }
 
-bool drop_pages(int descriptor) { return reopen_file(descriptor, O_RDONLY) == 0; }
+bool drop_pages(int descriptor) { return reopen_file(descriptor, O_RDONLY | O_NONBLOCK) == 0; }
 
-bool start_lease_break(int descriptor) { return reopen_file(descriptor, O_ACCMODE) == EWOULDBLOCK; }
+bool start_lease_break(int descriptor) {
+  return reopen_file(descriptor, O_ACCMODE | O_NONBLOCK) == EWOULDBLOCK;
+}
+
+bool wait_for_lease_break(int descriptor) { return reopen_file(descriptor, O_WRONLY) == 0; }
 
 bool send_empty_setattr(int descriptor) {
   return fchownat(descriptor, "", -1, -1, AT_EMPTY_PATH) == 0;

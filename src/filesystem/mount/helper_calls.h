@@ -39,6 +39,8 @@ bool drop_pages(int descriptor);
 // Opens the file with O_ACCMODE, which breaks its leases but counts as no writer. Returns whether a
 // lease remains.
 bool start_lease_break(int descriptor);
+// Opens the file for writing, which waits for its leases. The kernel grants no new one meanwhile.
+bool wait_for_lease_break(int descriptor);
 // Sends FUSE_SETATTR without a change.
 bool send_empty_setattr(int descriptor);
 // Looks up a name that is never cached, which needs a shared lock of the directory.

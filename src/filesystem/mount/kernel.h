@@ -139,9 +139,9 @@ class Kernel {
   // reply under the inode lock. They return false if the node is unreachable or stays locked.
   virtual Task<bool> fetch_attributes(NodeLocation location) = 0;
   virtual Task<bool> force_attributes(NodeLocation location) = 0;
-  // Starts to break the leases of F_SETLEASE on the node, as an open for writing does. Returns
-  // whether a process still has one.
-  virtual Task<bool> break_leases(NodeLocation location) = 0;
+  // Breaks the leases of F_SETLEASE on the node, and waits for their end, as an open for writing
+  // does.
+  virtual Task<> break_leases(NodeLocation location) = 0;
   // Returns true only if, at some time during the call, no update had the directory's inode lock.
   virtual Task<bool> is_directory_unlocked(NodeLocation location) = 0;
   // These two move the dentry of a directory. Only the second waits for the kernel's rename lock,

@@ -15,7 +15,6 @@ constexpr Duration kMaxInterval = std::chrono::seconds(1);
 constexpr Duration kMaxSleep = std::chrono::milliseconds(50);
 // FUSE_RELEASE follows the last FUSE_FLUSH within this time.
 constexpr Duration kReleaseTimeout = std::chrono::milliseconds(50);
-constexpr Duration kLeasePollDelay = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -26,20 +25,15 @@ Task<> NoticeService::announce_change(Request& request, fs::InodeId inode,
   co_await context_.library.announce_change(inode, is_cancelled);
   // The kernel has broken only the leases of the name through which the file was opened.
   for (const NodePointer& node : context_.nodes.list_open_nodes(inode)) {
-    if (node != locked_node) co_await wait_for_leases(node, is_cancelled);
+    if (node != locked_node) co_await wait_for_leases(node);
   }
   if (locked_node) --locked_node->announcement_count;
   co_return kDone;
 }
 
-Task<> NoticeService::wait_for_leases(NodePointer node, const std::function<bool()>& is_cancelled) {
-  while (node->handle_count > 0 && !is_cancelled()) {
-    const bool has_lease =
-        co_await context_.kernel.break_leases(context_.nodes.get_location(*node));
-    if (!has_lease) break;
-    co_await context_.clock.sleep_for(kLeasePollDelay);
-  }
-  co_return kDone;
+Task<> NoticeService::wait_for_leases(NodePointer node) {
+  if (node->handle_count == 0) co_return kDone;
+  co_return co_await context_.kernel.break_leases(context_.nodes.get_location(*node));
 }
 
 NoticeService::PollPointer NoticeService::find_or_add_poll(fs::InodeId inode) {
@@ -116,8 +110,7 @@ Task<> NoticeService::correct_open_nodes(Observation observed) {
     };
     co_await clock.wait_until(is_close_finished, kReleaseTimeout);
     if (node->lookup_count > 0 && node->is_open()) co_await cache_.apply_notice(node, observed);
-    const std::function<bool()> is_cancelled = [this] { return context_.is_stopping; };
-    co_await wait_for_leases(node, is_cancelled);
+    co_await wait_for_leases(node);
   }
   co_return kDone;
 }

@@ -39,7 +39,7 @@ class NoticeService {
   using PollPointer = std::shared_ptr<Poll>;
 
   // Breaks the node's leases. The kernel ends one by itself after its `lease-break-time`.
-  Task<> wait_for_leases(NodePointer node, const std::function<bool()>& is_cancelled);
+  Task<> wait_for_leases(NodePointer node);
   PollPointer find_or_add_poll(fs::InodeId inode);
   void start_task(const PollPointer& poll);
   // Polls until the interval exceeds that of poll_holds.

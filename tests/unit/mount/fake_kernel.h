@@ -61,7 +61,7 @@ class FakeKernel final : public Kernel {
   Task<bool> force_attributes(NodeLocation location) override {
     co_return !has_inode_lock && request_attributes(location.id, /*is_forced=*/true);
   }
-  Task<bool> break_leases(NodeLocation /*location*/) override { co_return false; }
+  Task<> break_leases(NodeLocation /*location*/) override { co_return kDone; }
   Task<bool> is_directory_unlocked(NodeLocation /*location*/) override {
     co_return !has_inode_lock;
   }
