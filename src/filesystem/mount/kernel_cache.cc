@@ -124,7 +124,8 @@ Task<> KernelCache::reload_other_writers(NodePointer node) {
   const std::function<bool()> are_reloaded = [&] {
     return absl::c_none_of(node->inode->watched_node_ids, [this](FuseNodeId id) {
       const Node& other_node = *context_.nodes.get_node(id);
-      return other_node.writable_handle_count > 0 && other_node.kernel.needs_reload() &&
+      return other_node.handle_count > 0 && other_node.kernel.needs_reload() &&
+             (other_node.writable_handle_count > 0 || other_node.kernel.is_outdated()) &&
              !waiting_node_ids_.contains(id);
     });
   };
@@ -136,10 +137,11 @@ Task<> KernelCache::reload_other_writers(NodePointer node) {
 
 Task<> KernelCache::update_other_nodes(NodePointer node, fs::Attributes current) {
   SharedInode& inode = *node->inode;
-  if (inode.applied_update_count == current.update_count) co_return kDone;
   std::vector<NodePointer> other_nodes;
   for (const FuseNodeId id : inode.watched_node_ids) {
-    if (id != node->id) other_nodes.push_back(context_.nodes.get_node(id));
+    const NodePointer& other_node = context_.nodes.get_node(id);
+    if (id != node->id && other_node->kernel.attributes.update_count != current.update_count)
+      other_nodes.push_back(other_node);
   }
   for (const NodePointer& other_node : other_nodes) {
     if (other_node->handle_count == 0) inode.watched_node_ids.erase(other_node->id);
@@ -147,7 +149,6 @@ Task<> KernelCache::update_other_nodes(NodePointer node, fs::Attributes current)
     co_await publish_attributes(other_node, attributes);
     start_reload(other_node);
   }
-  inode.applied_update_count = current.update_count;
   co_return kDone;
 }
 

@@ -43,8 +43,6 @@ struct SharedInode {
   absl::flat_hash_set<FuseNodeId> watched_node_ids;
   // The nodes with a running open, once for each.
   std::vector<FuseNodeId> opening_node_ids;
-  // The Attributes::update_count that KernelCache last applied to all of them.
-  uint32_t applied_update_count = 0;
 };
 
 struct Node {
