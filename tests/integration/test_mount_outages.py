@@ -6,6 +6,7 @@ import fcntl
 import functools
 import os
 import signal
+import sqlite3
 import subprocess
 import threading
 import time
@@ -392,3 +393,33 @@ def test_a_timed_out_write_keeps_no_lock_of_another_process(start_cluster, tmp_p
             wait_until(lambda: try_lock(waiter), "the lock")
     with expect_known_bug("MX12", is_race=True):
         assert is_granted
+
+
+def test_sqlite_skips_no_hot_journal_after_a_lookup_has_timed_out(start_cluster, tmp_path):
+    script = """
+        import os, sqlite3, sys
+        database = sqlite3.connect(sys.argv[1], isolation_level=None)
+        database.executescript('''
+            pragma cache_size = 10;
+            create table accounts(balance, padding);
+            with recursive n(i) as (select 1 union all select i + 1 from n limit 200)
+                insert into accounts select 100, zeroblob(3000) from n;
+            begin;
+            update accounts set balance = 0;
+        ''')
+        os._exit(0)
+    """
+    cluster = start_cluster(node_count=2, replica_count=1)
+    query = "select sum(balance) from accounts"
+    left, right = tmp_path / "left", tmp_path / "right"
+    with mount_file_system(cluster, left, "--timeout", "5s"), mount_file_system(cluster, right):
+        path = make_directory_on_node(right / "directory", 1) / "database"
+        with contextlib.closing(sqlite3.connect(left / "directory/database")) as database:
+            with start_script(script, path) as writer:
+                assert writer.wait(timeout=120) == 0
+            assert path.with_name("database-journal").exists()
+            with pause_process(cluster.get_primary(0)["pid"]):
+                with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                    database.execute(query).fetchall()
+            retry_after_timeout(os.listdir, left)
+            assert database.execute(query).fetchall() == [(20000,)]

@@ -73,7 +73,10 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   if (use == AttributeUse::kSeek) node->kernel.record_locked_request();
   // The kernel sends this request after FUSE_CREATE, within the same open.
   if (node->creating_handle_id != 0) request.record_other_effect();
-  if (node->is_directory()) walks_.limit_check_timeout(request);
+  if (node->is_directory()) {
+    request.mark_as_walk();
+    walks_.limit_check_timeout(request);
+  }
   // Every path through a directory needs its attributes, also if it avoids the abandoned name.
   if (!node->is_directory())
     co_await context_.requests.wait_for_abandoned_updates(inode.generation);

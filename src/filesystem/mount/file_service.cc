@@ -148,6 +148,13 @@ Task<> FileService::read_file(Request& request, FuseNodeId node_id, uint64_t off
   co_return kDone;
 }
 
+Task<> FileService::read_handle(Request& request, HandleId handle_id, uint64_t offset,
+                                size_t length) {
+  const NodePointer node = handles_.at(handle_id).node;
+  if (auto error = locks_.check_failed_walks(node->get_inode_id(), handle_id)) co_return *error;
+  co_return co_await read_file(request, node->id, offset, length, /*fills_pages=*/false);
+}
+
 fs::Result<fs::WriteMode> FileService::select_write_mode(const Handle& handle, uint64_t offset,
                                                          int open_flags) {
   const bool may_be_size = handle.node->kernel.may_be_size(offset);
@@ -197,6 +204,7 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   record_handle_use(handle_id);
   Handle& handle = handles_.at(handle_id);
   const bool may_continue_call = std::exchange(handle.split_offset, std::nullopt) == offset;
+  if (auto error = locks_.check_failed_walks(node->get_inode_id(), handle_id)) co_return *error;
   const fs::Result<fs::WriteMode> mode = select_write_mode(handle, offset, open_flags);
   if (!mode.ok()) co_return mode.error();
   const bool may_continue = *mode == fs::WriteMode::kAppend;

@@ -33,6 +33,8 @@ class FileService {
   Task<> validate_cached_handle(Request& request, HandleId handle_id);
   Task<> read_file(Request& request, FuseNodeId node_id, uint64_t offset, size_t length,
                    bool fills_pages);
+  // Like read_file, for a read that bypasses the page cache.
+  Task<> read_handle(Request& request, HandleId handle_id, uint64_t offset, size_t length);
   // `open_flags` are the descriptor's. They lack the call's RWF_APPEND or RWF_NOAPPEND.
   Task<> write_file(Request& request, HandleId handle_id, uint64_t offset, Bytes data,
                     int open_flags);

@@ -40,6 +40,24 @@ std::vector<HolderPointer> LockService::list_holders(fs::InodeId inode, HandleId
   return holders;
 }
 
+void LockService::record_failed_walk(const Caller& caller) {
+  for (const auto& [key, holder] : holders_) {
+    if (holder->owner.first == fs::LockKind::kRange && holder->thread_id == caller.thread_id)
+      holder->has_failed_walk = true;
+  }
+}
+
+std::optional<fs::Error> LockService::check_failed_walks(fs::InodeId inode,
+                                                         HandleId handle_id) const {
+  for (const HolderPointer& holder : list_holders(inode, handle_id)) {
+    if (!holder->has_failed_walk || holder->reported_ranges.empty()) continue;
+    return fs::make_errno(
+        EIO, "a lookup has failed under an fcntl lock, which must be released: inode_number={}",
+        inode.number);
+  }
+  return std::nullopt;
+}
+
 Task<> LockService::get_lock(Request& request, FuseNodeId node_id, fs::FileLock lock) {
   const fs::InodeId inode = context_.nodes.get_node(node_id)->get_inode_id();
   const HolderPointer holder = find_holder(inode, {lock.kind, lock.owner});
@@ -81,7 +99,10 @@ Task<> LockService::acquire_lock(Request& request, NodePointer node, HolderPoint
   const fs::Attributes attributes = co_await grant;
   co_await cache_.apply_attributes(node, request.make_observation(attributes));
   if (holder->is_closed || !request.send_success()) co_return kDone;
-  if (holder->reported_ranges.empty()) holder->grant_time = context_.clock.get_time();
+  if (holder->reported_ranges.empty()) {
+    holder->grant_time = context_.clock.get_time();
+    holder->has_failed_walk = false;
+  }
   holder->reported_ranges = fs::apply_lock(holder->reported_ranges, lock);
   co_return kDone;
 }
@@ -113,6 +134,7 @@ Task<> LockService::set_lock(Request& request, FuseNodeId node_id, HandleId hand
   while (!request.has_reply()) {
     const HolderPointer holder = find_or_add_holder(node->get_inode_id(), owner);
     holder->handle_id = handle_id;
+    holder->thread_id = request.get_caller().thread_id;
     ++holder->running_request_count;
     const fs::Result<> acquired =
         co_await acquire_lock(request, node, holder, lock, waits).capture();

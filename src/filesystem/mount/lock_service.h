@@ -12,7 +12,14 @@ namespace minitx::mount {
 
 class LockService {
  public:
-  LockService(Context& context, KernelCache& cache) : context_(context), cache_(cache) {}
+  LockService(Context& context, KernelCache& cache) : context_(context), cache_(cache) {
+    context.requests.set_failed_walk_handler(
+        [this](const Caller& caller) { record_failed_walk(caller); });
+  }
+
+  // Call before a read or write. SQLite takes a failed stat under its lock for the absence of a
+  // journal, so this returns EIO until the locks of such a thread on the handle are released.
+  std::optional<fs::Error> check_failed_walks(fs::InodeId inode, HandleId handle_id) const;
 
   // In these two, `lock.owner` is the kernel's id.
   Task<> get_lock(Request& request, FuseNodeId node_id, fs::FileLock lock);
@@ -28,6 +35,7 @@ class LockService {
   void remove_expired_markers() { close_markers_.remove_expired_markers(); }
 
  private:
+  void record_failed_walk(const Caller& caller);
   // Returns null if the owner has no lock on the inode.
   HolderPointer find_holder(fs::InodeId inode, const LockOwner& owner) const;
   HolderPointer find_or_add_holder(fs::InodeId inode, const LockOwner& owner);

@@ -143,6 +143,7 @@ Task<> LookupService::look_up(Request& request, Name name) {
   const NodePointer parent = context_.nodes.get_node(name.parent_id);
   const fs::InodeId directory = parent->get_inode_id();
   const Caller& caller = request.get_caller();
+  request.mark_as_walk();
   walks_.record_lookup(caller, name);
   walks_.limit_timeout(request);
   co_await moves_.restore_path(parent, name);

@@ -191,7 +191,9 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.read = [](fuse_req_t request, fuse_ino_t node, size_t length, off_t offset,
                        fuse_file_info* file) {
     // Only a read that bypasses the page cache has a lock owner.
-    dispatch(request, kFiles, &FileService::read_file, node, offset, length, file->lock_owner == 0);
+    if (file->lock_owner != 0)
+      return dispatch(request, kFiles, &FileService::read_handle, file->fh, offset, length);
+    dispatch(request, kFiles, &FileService::read_file, node, offset, length, /*fills_pages=*/true);
   };
   operations.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t length,
                         off_t offset, fuse_file_info* file) {

@@ -33,6 +33,12 @@ void Request::send_error(int error_number) {
   send_reply(StatusReply{error_number});
 }
 
+void RequestTable::send_error(Request& request, int error_number) {
+  if (request.is_walk_ && error_number == EIO && !request.has_reply() && failed_walk_handler_)
+    failed_walk_handler_(request.get_caller());
+  request.send_error(error_number);
+}
+
 void RequestTable::finish_request(std::list<Request>::iterator request, const fs::Error& error) {
   int error_number = error.number;
   if (is_outage(error) && !request->has_reply()) last_timeout_time_ = clock_.get_time();
@@ -42,7 +48,7 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
   } else if (error_number == EINTR && request->cancellation_error_number_ != 0) {
     error_number = request->get_abandonment_error_number();
   }
-  if (error_number != 0) request->send_error(error_number);
+  if (error_number != 0) send_error(*request, error_number);
   const bool was_abandoned_update = std::erase(abandoned_updates_, &*request) > 0;
   requests_.erase(request);
   if (!was_abandoned_update) return;
@@ -77,7 +83,7 @@ void RequestTable::abandon_request(Request& request) {
   const State state = request.get_update_state();
   if (state == State::kSending) return;
   request.is_abandoned_ = true;
-  request.send_error(request.get_abandonment_error_number());
+  send_error(request, request.get_abandonment_error_number());
   if (state != State::kUnknown) return;
   request.abandoned_index_ = abandoned_count_++;
   abandoned_updates_.push_back(&request);

@@ -57,6 +57,8 @@ class Request {
   // Call if the system call can have an effect besides the updates of begin_update. The request is
   // then never abandoned with EINTR.
   void record_other_effect() { has_other_effect_ = true; }
+  // Call if the request resolves a path; see RequestTable::set_failed_walk_handler.
+  void mark_as_walk() { is_walk_ = true; }
   // Returns whether an update since begin_update has committed or still can.
   bool may_have_updated() const { return get_update_state() != fs::Cancellation::State::kNoEffect; }
   // Counts `duration` as a part of the request's wait for a node.
@@ -104,6 +106,7 @@ class Request {
   bool ignores_interrupts_ = false;
   bool accepts_handled_signals_ = false;
   bool has_other_effect_ = false;
+  bool is_walk_ = false;
   bool is_abandoned_ = false;
 };
 
@@ -126,6 +129,11 @@ class RequestTable {
   // Returns when a request last failed because a node did not answer.
   Clock::Time get_last_timeout_time() const { return last_timeout_time_; }
 
+  // `handler` is called before each EIO to a request with mark_as_walk.
+  void set_failed_walk_handler(std::function<void(const Caller&)> handler) {
+    failed_walk_handler_ = std::move(handler);
+  }
+
   // Call periodically.
   void abandon_requests(Duration timeout);
 
@@ -141,12 +149,14 @@ class RequestTable {
   }
 
  private:
+  void send_error(Request& request, int error_number);
   void abandon_request(Request& request);
   void finish_request(std::list<Request>::iterator request, const fs::Error& error);
   auto wait_for_next_outcome();
 
   Kernel& kernel_;
   const Clock& clock_;
+  std::function<void(const Caller&)> failed_walk_handler_;
   std::list<Request> requests_;
   std::vector<const Request*> abandoned_updates_;
   uint64_t abandoned_count_ = 0;

@@ -1,0 +1,14 @@
+# FZ9: an outage longer than `--timeout` made SQLite skip a hot journal
+
+**Found by** an independent model-run test of the clients and the mount.
+
+**How it showed.** A writer was killed in a transaction, and the node of an ancestor directory then paused for longer than `--timeout`. A reader made the half transaction permanent, and no call failed.
+
+**Cause.** SQLite locks its database and then looks for a journal. It takes the `EIO` of that `stat` for "no journal", while its lock and descriptor on the other node keep working.
+
+**Fix.** After a lookup or a directory's `FUSE_GETATTR` has given `EIO`, reads and writes give `EIO` through each descriptor on which that thread has an `fcntl` lock, until all those locks are released.
+Letting such a lookup wait without a timeout was rejected, because each lock holder would then hang in an outage.
+
+**Cost.** The rule hits any program that holds such a lock. Outside the mount's PID namespace, all callers count as one thread.
+
+**Test.** `test_sqlite_skips_no_hot_journal_after_a_lookup_has_timed_out`.
