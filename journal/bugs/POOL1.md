@@ -9,7 +9,7 @@
 **Fix.** The superblock names the cluster whose metadata matches the disks, and each restore creates a new cluster id. While the two differ, `map_extents` and `allocate_extent` fail with `ENOTRECOVERABLE`,
 until `minitx fs pool confirm-disks`. Never reusing a block while any backup exists was rejected, because it needs a list of the backups, which are plain directories.
 
-**What remains.** A backup of 0.5.0 or earlier names no cluster, so its restore looks like an upgrade and is not refused. A wrong confirmation is not detected.
+**What remains.** A backup from before the first client of a release after 0.5.0 names no cluster, so its restore looks like an upgrade and is not refused. A wrong confirmation is not detected.
 
 **Cost.** One more step after each restore of a file system with pools, also with a matching snapshot of the disks.
 
