@@ -6,8 +6,8 @@
 
 **Cause.** SQLite locks its database and then looks for a journal. It takes the `EIO` of that `stat` for "no journal", while its lock and descriptor on the other node keep working.
 
-**Fix.** After a lookup or a directory's `FUSE_GETATTR` has given `EIO`, reads and writes give `EIO` through each descriptor on which that thread has an `fcntl` lock, until all those locks are released.
-Letting such a lookup wait without a timeout was rejected, because each lock holder would then hang in an outage.
+**Fix.** After a lookup or a directory's `FUSE_GETATTR` has given `EIO`, reads and writes give `ENOLCK` through each descriptor on which that thread has an `fcntl` lock, until all those locks are released.
+With `EIO`, SQLite called the database malformed. Letting such a lookup wait without a timeout was rejected, because each lock holder would then hang in an outage.
 
 **Cost.** The rule hits any program that holds such a lock. Outside the mount's PID namespace, all callers count as one thread.
 

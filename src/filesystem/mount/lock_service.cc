@@ -51,8 +51,9 @@ std::optional<fs::Error> LockService::check_failed_walks(fs::InodeId inode,
                                                          HandleId handle_id) const {
   for (const HolderPointer& holder : list_holders(inode, handle_id)) {
     if (!holder->has_failed_walk || holder->reported_ranges.empty()) continue;
+    // SQLite reports EIO from a read as a corrupt database.
     return fs::make_errno(
-        EIO, "a lookup has failed under an fcntl lock, which must be released: inode_number={}",
+        ENOLCK, "a lookup has failed under an fcntl lock, which must be released: inode_number={}",
         inode.number);
   }
   return std::nullopt;

@@ -18,7 +18,7 @@ class LockService {
   }
 
   // Call before a read or write. SQLite takes a failed stat under its lock for the absence of a
-  // journal, so this returns EIO until the locks of such a thread on the handle are released.
+  // journal, so this returns ENOLCK until the locks of such a thread on the handle are released.
   std::optional<fs::Error> check_failed_walks(fs::InodeId inode, HandleId handle_id) const;
 
   // In these two, `lock.owner` is the kernel's id.
