@@ -15,3 +15,6 @@
 **Cost.** A correction of the size can take up to three rounds of 20 ms.
 
 **Test.** `test_sendfile_beside_truncations_of_another_mount_returns_no_zeros`, `KernelCacheTest.AFillBeyondTheEndDropsTheLastPageBeforeTheKernelZeroesIt`, `KernelCacheTest.ARaiseWaitsForTheFetchThatHasLoweredTheSize`.
+
+**Later.** [FZ6](FZ6.md) fixed two possible causes: a discarded fetch counted as applied, and a fill restored an earlier size. With those and the [change notices](../mount-change-notices.md), 0 of 2,419 copies had zeros.
+That is too few to show a rate of 1 in 100,000, so the bug stays open.
