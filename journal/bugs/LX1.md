@@ -6,9 +6,9 @@
 
 **Cause.** A log has one write in flight. An early result left while its record waited in the process for the next frame, and a paused process starts no write.
 
-**Fix.** A record is replicated (S12) only once a majority has synced or [submitted](../../docs/file-formats.md#tail-file) it. A worker thread writes it to `log.tail` through the page cache, which outlasts a kill.
-It then starts an `fdatasync` through Linux AIO, which a kernel work queue runs while the process is stopped. No vote or reply carries a point before that, so the rule covers every dependency of a result.
-A replica submits only while a reply waits for replication alone: an early result, or a vote whose locks block a request.
+**Fix.** The reply to an early request leaves only once a majority has synced or [submitted](../../docs/file-formats.md#tail-file) its records. A worker thread writes them to `log.tail` through the page cache, which outlasts a kill.
+It then starts an `fdatasync` through Linux AIO, which a kernel work queue runs while the process is stopped.
+Each point of another node in its vector comes from such a reply, or from the vote of a durable request. A node ages the latter kind, so the result is [withheld](LZ2.md).
 
 | Rejected design | Problem |
 |---|---|
@@ -26,9 +26,9 @@ A replica submits only while a reply waits for replication alone: an early resul
 | | 3 | 55,600, 56,500 | 35,200, 38,800 |
 | Durable, one client: p50, µs | 3 | 327, 339 | 375, 411 |
 
-Durable updates without conflicts never write the file; their differences are within the noise of the shared disk.
-The exit of a replica that has used AIO took 100 ms in place of 2 to 7 ms, since the kernel waits for RCU grace periods before it closes the sockets. The proxies report the exit without waiting for that, so the next commit takes 9 ms. Without a proxy it takes 88 ms in place of 5 ms, also after only contended durable updates.
+Durable updates never write the file; their differences are within the noise of the shared disk.
+The exit of a replica that has used AIO took 100 ms in place of 2 to 7 ms, since the kernel waits for RCU grace periods before it closes the sockets. The proxies report the exit without waiting for that, so the next commit takes 9 ms. Without a proxy it takes 88 ms in place of 5 ms.
 A second process that shares the address space could take over that wait; it was not built.
-Where a sync blocks the writes of its file, as on FUSE, an early result waits for the previous sync of `log.tail`.
+An early result can wait for the previous write of its page of `log.tail`, and on FUSE for the whole previous sync. Early lock waiters are then several times slower on a slow disk.
 
 **Tests.** `PausedReplicaTest`, `LogTailTest` and `test_paused_replicas.py`. On ext4 on a loop device, whose image was copied during the pause in place of a power loss, 4 of 6 trials undid a result before the fix, and 0 of 6 after it.

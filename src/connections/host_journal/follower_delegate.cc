@@ -67,8 +67,8 @@ bool FollowerDelegate::handle_primary_message(ByteView message) {
     return false;
   }
   // Only the follower can acknowledge a batch that is not synced.
-  return grant_->run->is_verified &&
-         (!append->awaits_receipt || writer_->get_sync_latency() <= append->round_trip_time);
+  return grant_->run->is_verified && ((!append->awaits_receipt && !append->awaits_submission) ||
+                                      writer_->get_sync_latency() <= append->round_trip_time);
 }
 
 bool FollowerDelegate::append_batch(const Append& append) {

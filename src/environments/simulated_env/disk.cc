@@ -177,6 +177,10 @@ class SimulatedDisk::OpenFile final : public File {
     const uint64_t block_count = (offset + data.size() - start_offset - 1) / kDiskBlockBytes + 1;
     Bytes blocks(block_count * kDiskBlockBytes, '\0');
     if (!has_space({start_offset, blocks, false})) return disk_.make_full_error();
+    if (covers_unreadable_block(start_offset, blocks.size())) {
+      return make_error(StatusCode::kIoError, "cannot write {}/{} at offset={}", disk_.directory_,
+                        name_, offset);
+    }
     content_->read(start_offset, blocks);
     blocks.replace(offset - start_offset, data.size(), data);
     content_->write(start_offset, blocks);
@@ -269,7 +273,10 @@ class SimulatedDisk::MountedDisk final : public Disk {
                             [=, this] { return rename_file(old_name, new_name); });
   }
 
-  Status remove_file(const std::string& name) override { return rename_file(name, ""); }
+  Status remove_file(const std::string& name) override {
+    if (disk_.unreadable_block_.first == name) disk_.unreadable_block_ = {};
+    return rename_file(name, "");
+  }
 
   void sync_directory(DiskCallback callback) override {
     poster_.post_completion(disk_.options_.sync_latency, std::move(callback),

@@ -232,7 +232,7 @@ bool Follower::handle_message(const Append& append) {
     Log& log = copy_.get_log();
     copy_.raise_persisted_lsn(std::min(append.persisted_lsn, log.get_last_lsn()));
     log.set_retained_lsn(append.retained_lsn, options_.min_retained_log_bytes);
-    if (append.awaits_receipt) schedule_submission();
+    if (append.awaits_submission) schedule_submission();
   }
   return is_valid;
 }
@@ -250,7 +250,9 @@ bool Follower::handle_batch(ByteView batch, const Append& append) {
       if (copy_.is_loaded()) copy_.flush_log();
     });
   }
-  schedule_acknowledgment(options_.acknowledgment_delay);
+  const bool is_urgent =
+      append.awaits_receipt && copy_.get_sync_latency() > session_.round_trip_time;
+  schedule_acknowledgment(is_urgent ? Duration::zero() : options_.acknowledgment_delay);
   return true;
 }
 

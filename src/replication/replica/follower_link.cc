@@ -112,7 +112,7 @@ void FollowerLink::send_read_round() {
 }
 
 void FollowerLink::request_submission(Lsn lsn) {
-  if (progress_.is_voter && is_responsive() && context_.observer.is_receipt_awaited() &&
+  if (progress_.is_voter && is_responsive() && context_.observer.is_submission_awaited() &&
       std::max(progress_.submitted_lsn, session_.awaited_lsn) < std::min(lsn, session_.sent_lsn)) {
     send_append(AppendKind::kHeartbeat, {});
   }
@@ -399,6 +399,7 @@ void FollowerLink::send_append(AppendKind kind, ByteView data, LogDigest previou
     session_.skipped_heartbeat_count = 0;
   }
   Append append{.awaits_receipt = context_.observer.is_receipt_awaited(),
+                .awaits_submission = context_.observer.is_submission_awaited(),
                 .send_time = context_.scheduler.get_time(),
                 .extra_timeout = get_extra_timeout(),
                 .received_count = session_.sent_received_count,
@@ -408,7 +409,7 @@ void FollowerLink::send_append(AppendKind kind, ByteView data, LogDigest previou
                 .retained_lsn = context_.observer.get_retained_lsn(),
                 .requests_hand_over = context_.requests_hand_over,
                 .previous_digest = previous_digest};
-  if (append.awaits_receipt && kind != AppendKind::kReadRound)
+  if (append.awaits_submission && kind != AppendKind::kReadRound)
     session_.awaited_lsn = session_.sent_lsn;
   session_.sent_persisted_lsn = append.persisted_lsn;
   session_.sent_retained_lsn = append.retained_lsn;

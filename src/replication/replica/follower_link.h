@@ -32,6 +32,7 @@ class FollowerLink {
     virtual ~Observer() = default;
     virtual Lsn get_retained_lsn() const = 0;
     virtual bool is_receipt_awaited() const = 0;
+    virtual bool is_submission_awaited() const = 0;
     // Returns whether a majority of healthy voters, without `follower`, has synced `lsn`.
     virtual bool has_majority_without(const FollowerLink& follower, Lsn lsn) const = 0;
     virtual void handle_follower_progress() = 0;
@@ -115,7 +116,7 @@ class FollowerLink {
     Lsn sent_retained_lsn = 0;
     Lsn rejoin_lsn = 0;
     Lsn sent_lsn = 0;
-    Lsn awaited_lsn = 0;  // The value of sent_lsn at the last Append with awaits_receipt.
+    Lsn awaited_lsn = 0;  // The value of sent_lsn at the last Append with awaits_submission.
     uint64_t sent_piece_count = 0;
     // By piece count while copying, by LSN afterwards.
     ByteWindow window;

@@ -93,14 +93,14 @@ void Primary::expedite_records() {
   flush_timer_.defer([this] { flush_log(); });
 }
 
-void Primary::request_replication(Lsn lsn) {
-  if (lsn <= awaited_lsn_) return;
-  awaited_lsn_ = lsn;
+void Primary::request_submission(Lsn lsn) {
+  if (lsn <= awaited_submission_lsn_) return;
+  awaited_submission_lsn_ = lsn;
   if (submission_timer_.is_pending()) return;
   submission_timer_.defer([this] {
-    if (copy_.get_log().get_sealed_lsn() < awaited_lsn_) flush_log();
+    if (copy_.get_log().get_sealed_lsn() < awaited_submission_lsn_) flush_log();
     copy_.get_log().submit_records();
-    for (const auto& link : links_) link->request_submission(awaited_lsn_);
+    for (const auto& link : links_) link->request_submission(awaited_submission_lsn_);
   });
 }
 
@@ -198,9 +198,10 @@ void Primary::update_positions() {
   confirmed_read_round_ =
       std::max(confirmed_read_round_,
                get_majority_value(context_.read_round, &FollowerProgress::read_round));
-  replicated_lsn_ = std::max(
-      replicated_lsn_,
-      get_majority_value(copy_.get_log().get_submitted_lsn(), &FollowerProgress::submitted_lsn));
+  replicated_lsn_ =
+      std::max(replicated_lsn_, get_majority_value(last_lsn_, &FollowerProgress::received_lsn));
+  submitted_lsn_ = std::max(submitted_lsn_, get_majority_value(copy_.get_log().get_submitted_lsn(),
+                                                               &FollowerProgress::submitted_lsn));
   const Lsn synced_lsn = get_majority_value(update_own_synced_lsn(), &FollowerProgress::synced_lsn);
   // An earlier ballot's record can lose an election although a majority has it.
   if (get_lsn_ballot(synced_lsn) == ballot_) {

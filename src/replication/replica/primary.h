@@ -68,7 +68,10 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Ballot get_ballot() const override { return ballot_; }
   Lsn append_record(size_t size, Urgency urgency, absl::FunctionRef<void(char*)> fill) override;
   void expedite_records() override;
-  void request_replication(Lsn lsn) override;
+  void request_replication(Lsn lsn) override {
+    awaited_replication_lsn_ = std::max(awaited_replication_lsn_, lsn);
+  }
+  void request_submission(Lsn lsn) override;
   void announce_request(size_t message_bytes) override {
     for (const auto& link : links_) link->announce_request(message_bytes);
   }
@@ -76,7 +79,8 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
     return std::ranges::any_of(links_, &FollowerLink::has_unsent_announcement);
   }
   Lsn get_last_lsn() const override { return last_lsn_; }
-  Lsn get_replicated_lsn() const override { return replicated_lsn_; }
+  Lsn get_replicated_lsn() const override { return links_.empty() ? last_lsn_ : replicated_lsn_; }
+  Lsn get_submitted_lsn() const override { return submitted_lsn_; }
   Lsn get_persisted_lsn() const override { return copy_.get_persisted_lsn(); }
   uint32_t find_digest(Lsn lsn) const override {
     return copy_.get_digests().find_position(lsn).digest;
@@ -104,8 +108,9 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
 
   Lsn get_retained_lsn() const override;
   bool is_receipt_awaited() const override {
-    return is_handing_over_ || awaited_lsn_ > replicated_lsn_;
+    return is_handing_over_ || awaited_replication_lsn_ > replicated_lsn_;
   }
+  bool is_submission_awaited() const override { return awaited_submission_lsn_ > submitted_lsn_; }
   bool has_majority_without(const FollowerLink& follower, Lsn lsn) const override;
   void handle_follower_progress() override { update_positions(); }
   bool accept_generation(const std::string& address, Generation generation) override {
@@ -147,7 +152,10 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
 
   Lsn last_lsn_;
   Lsn replicated_lsn_ = 0;
-  Lsn awaited_lsn_ = 0;  // The highest argument of request_replication.
+  Lsn submitted_lsn_ = 0;
+  // The highest arguments of request_replication and request_submission.
+  Lsn awaited_replication_lsn_ = 0;
+  Lsn awaited_submission_lsn_ = 0;
   uint64_t confirmed_read_round_ = 0;
   // One per pass with an unpersisted record, so max_unpersisted_bytes bounds it.
   std::deque<CommitGroup> commit_groups_;

@@ -81,8 +81,10 @@ enum class AppendKind : uint8_t {
 struct Append {
   static constexpr MessageType kType = 68;
   AppendKind kind = AppendKind::kHeartbeat;
-  // A reply waits for the follower to submit its log (Log::submit_records).
+  // A reply waits for the follower to have the batch in memory, synced or not.
   bool awaits_receipt = false;
+  // A reply waits for the follower to submit its log (Log::submit_records).
+  bool awaits_submission = false;
   // On the primary's clock.
   TimePoint send_time;
   // The primary may be silent this much longer than primary_timeout, because of a large request.
@@ -99,9 +101,9 @@ struct Append {
   // Of a batch: the digest of the record before it.
   LogDigest previous_digest = 0;
   ByteView data;
-  MINITX_COMPACT_FIELDS(kind, awaits_receipt, send_time, extra_timeout, received_count, read_round,
-                        round_trip_time, persisted_lsn, retained_lsn, requests_hand_over,
-                        previous_digest, data)
+  MINITX_COMPACT_FIELDS(kind, awaits_receipt, awaits_submission, send_time, extra_timeout,
+                        received_count, read_round, round_trip_time, persisted_lsn, retained_lsn,
+                        requests_hand_over, previous_digest, data)
 };
 
 struct AppendReply {

@@ -39,6 +39,8 @@ class ReplicatedLog {
   // A message waits for get_replicated_lsn() to reach `lsn`. Without this call, that may happen
   // only with the sync.
   virtual void request_replication(Lsn /*lsn*/) {}
+  // The same for get_submitted_lsn().
+  virtual void request_submission(Lsn /*lsn*/) {}
   // A large request is arriving. Its vote and its commit are single steps without heartbeats, for
   // which the followers then allow time.
   virtual void announce_request(size_t /*message_bytes*/) {}
@@ -46,9 +48,11 @@ class ReplicatedLog {
   virtual bool has_unsent_announcement() const { return false; }
 
   virtual Lsn get_last_lsn() const = 0;
+  // In memory on a majority. At least get_submitted_lsn(). With one replica, get_last_lsn().
+  virtual Lsn get_replicated_lsn() const = 0;
   // A majority has synced it, or has submitted it to the kernel, which syncs it even if the process
   // is stopped or killed. At least get_persisted_lsn().
-  virtual Lsn get_replicated_lsn() const = 0;
+  virtual Lsn get_submitted_lsn() const { return get_replicated_lsn(); }
   // Synced on a majority.
   virtual Lsn get_persisted_lsn() const = 0;
   // Returns the running digest of the log at a recent record, or 0.

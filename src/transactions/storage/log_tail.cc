@@ -1,5 +1,7 @@
 #include "storage/log_tail.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -71,6 +73,14 @@ void LogTailWriter::open_file() {
 
 void LogTailWriter::submit_batches(std::span<const ByteView> batch_lists, Lsn synced_lsn,
                                    uint64_t segment_sequence) {
+  // Until the log has synced the entries, the failed file is their only copy outside the process.
+  if (has_failed_) {
+    if (synced_lsn < submitted_lsn_) return;
+    has_failed_ = false;
+    clear_entries();
+    file_.reset();
+    std::ignore = context_.disk.remove_file(kLogTailName);
+  }
   if (file_ == nullptr) return open_file();
   if (is_busy_) return;
   std::erase_if(entries_, [&](const auto& entry) { return entry.second.last_lsn <= synced_lsn; });
@@ -119,7 +129,13 @@ void LogTailWriter::finish_write(uint64_t offset, const Status& status) {
     entries_.erase(offset);
     return;
   }
-  if (!status.ok()) return context_.handler.handle_storage_failure(status);
+  // A write of a part of a page first reads it, so only a new file avoids an unreadable sector.
+  if (!status.ok()) {
+    spdlog::warn("{} is replaced, and replies wait for the log's sync until then: {}", kLogTailName,
+                 status.message());
+    has_failed_ = true;
+    return;
+  }
   if (file_->is_removed()) {
     clear_entries();
     file_.reset();

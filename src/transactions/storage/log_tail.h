@@ -55,6 +55,7 @@ class LogTailWriter {
   std::map<uint64_t, Entry> entries_;  // By offset.
   Lsn submitted_lsn_ = 0;
   bool is_busy_ = false;
+  bool has_failed_ = false;  // The file must be replaced.
   AlignedBuffer buffer_;
   std::unique_ptr<File> file_;
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

@@ -1,4 +1,5 @@
 // An early result must not depend on a further step of any replica (LX1).
+#include "storage/log_tail.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -70,6 +71,39 @@ TEST_P(PausedReplicaTest, EarlyReadOfPendingDurableUpdatesSurvives) {
   pause_and_crash_replicas();
   ASSERT_EQ(rollback_count_, 0);
   EXPECT_EQ(read_counter(), 22);
+}
+
+// Node 1 gets no early request, so only node 0 can see that its votes are not submitted.
+TEST_P(PausedReplicaTest, EarlyResultBehindContendedDurableUpdatesSurvives) {
+  start_nodes(2);
+  const SessionId writer_id = coordinator_->create_session({});
+  for (int count = 0; count < 4; ++count) {
+    coordinator_->execute(writer_id, Minitransaction().write(0, 8, "a").add(0, 0, 1).add(1, 0, 1),
+                          {}, [](const TransactionResult&) {});
+    world_.run_for(200us);
+  }
+  const TransactionResult result =
+      execute(Minitransaction().read(0, 0, 8), {Acknowledgment::kEarly});
+  ASSERT_TRUE(result.committed);
+  pause_and_crash_replicas();
+  EXPECT_EQ(rollback_count_, 0);
+}
+
+TEST_P(PausedReplicaTest, ContendedDurableUpdatesSubmitNothing) {
+  start_nodes(2);
+  constexpr int kUpdateCount = 20;
+  int commit_count = 0;
+  const WorldTime start_time = world_.get_time();
+  for (int count = 0; count < kUpdateCount; ++count) {
+    coordinator_->execute(
+        session_id_, Minitransaction().write(0, 8, "a").write(1, 8, "a"), {},
+        [&](const TransactionResult& result) { commit_count += result.committed; });
+  }
+  wait_until([&] { return commit_count == kUpdateCount; });
+  EXPECT_LT(world_.get_time() - start_time, kUpdateCount * 5ms);
+  for (TestMachine& machine : machines_) {
+    if (machine.node_id) EXPECT_EQ(machine.disk.find_file(kLogTailName)->get_size(), 0);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(ReplicaCounts, PausedReplicaTest,

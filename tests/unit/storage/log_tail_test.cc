@@ -99,6 +99,18 @@ TEST_F(LogTailTest, RemovedFileIsCreatedAgain) {
   submit_write();
 }
 
+TEST_F(LogTailTest, FileWithAnUnreadableBlockIsReplaced) {
+  replica_.disk.set_unreadable_block(kLogTailName, 0);
+  for (int count = 0; count < 2; ++count) {
+    replica_.append_random_write();
+    get_log().flush();
+    get_log().submit_records();
+    world_.run_for(20ms);
+  }
+  ASSERT_THAT(replica_.failure, IsOk());
+  submit_write();
+}
+
 TEST_F(LogTailTest, FullDiskLeavesTheRecordToTheSync) {
   replica_.disk.set_full(true);
   replica_.append_random_write();

@@ -17,9 +17,7 @@ Priority get_queue_priority(const Request& waiter) {
 }
 
 ReplyTiming get_reply_timing(const Request& request, ParticipantStatistics& statistics) {
-  const bool is_durable =
-      request.prepare.await_persistence || request.prepare.is_durable_without_wait;
-  return {is_durable ? &statistics.durable_latency : &statistics.early_latency,
+  return {request.is_durable() ? &statistics.durable_latency : &statistics.early_latency,
           request.arrival_time};
 }
 
@@ -46,6 +44,7 @@ ReplyCondition get_success_condition(const Request& request, PrimaryContext& con
   return {
       .await_persistence = request.prepare.await_persistence,
       .await_confirmation = !request.prepare.is_update && !accept_client_check(request, context),
+      .await_submission = !request.is_durable(),
       .timing = get_reply_timing(request, context.statistics)};
 }
 
@@ -241,6 +240,7 @@ VoteEvent Executor::run_request(Request& request) {
   if (blocker != nullptr) return await_locks(request, *blocker);
   const bool may_inherit =
       dependency_gate_.collect_dependencies(request, request.prepare.is_update && is_success);
+  if (may_inherit && !request.is_durable()) writer_.age_unsubmitted_points(request);
   if (const Status loss = admission_.check_dependencies(request); !loss.ok()) {
     reply_abort(request, loss);
   } else if (!may_inherit) {
@@ -378,6 +378,7 @@ void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
   replies_.send_reply(request.token, std::move(reply),
                       {.await_persistence = prepare.await_persistence && !is_urgent,
                        .await_confirmation = !accept_client_check(request, context_),
+                       .await_submission = !request.is_durable(),
                        .timing = get_reply_timing(request, context_.statistics)});
   ++context_.statistics.failed_compare_count;
   finish_request(request);

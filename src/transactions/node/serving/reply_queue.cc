@@ -110,6 +110,7 @@ void ReplyQueue::submit_reply(std::unique_ptr<PendingReply> pending,
   if (connection == nullptr) return;
   pending->read_ticket = condition.await_confirmation ? context_.log.register_read() : 0;
   pending->timing = condition.timing;
+  pending->awaits_submission = condition.await_submission;
   pending->packed_data.clear();
   const Lsn required_lsn =
       std::max(condition.persisted_lsn, condition.await_persistence ? pending->local_lsn : 0);
@@ -127,6 +128,11 @@ void ReplyQueue::advance_reply(InboundConnection& connection, std::unique_ptr<Pe
   if (required_persisted_lsn > context_.get_persisted_lsn()) {
     queue = &awaiting_persistence_;
     position = required_persisted_lsn;
+  } else if (pending->awaits_submission && pending->local_lsn > context_.log.get_submitted_lsn() &&
+             is_rule_enabled(SafetyRule::kReplicateBeforeReply)) {
+    queue = &awaiting_submission_;
+    position = pending->local_lsn;
+    context_.log.request_submission(position);
   } else if (pending->local_lsn != 0 && pending->local_lsn > context_.log.get_replicated_lsn() &&
              is_rule_enabled(SafetyRule::kReplicateBeforeReply)) {
     queue = &awaiting_replication_;
@@ -259,6 +265,7 @@ void ReplyQueue::handle_log_progress() {
     release_replies(awaiting_confirmation_, awaiting_confirmation_.front().awaited_position);
   }
   release_replies(awaiting_replication_, context_.log.get_replicated_lsn());
+  release_replies(awaiting_submission_, context_.log.get_submitted_lsn());
   release_replies(awaiting_persistence_, persisted_lsn);
   while (!watches_.empty() && watches_.begin()->first <= persisted_lsn) {
     const auto [lsn, token] = *watches_.begin();

@@ -27,6 +27,7 @@ struct ReplyTiming {
 struct ReplyCondition {
   bool await_persistence = false;   // Waits for the local point.
   bool await_confirmation = false;  // For replies that show bytes without a new record (S13).
+  bool await_submission = false;    // For replies that can become part of an early result.
   Lsn persisted_lsn = 0;            // Any other record that must be persisted.
   ReplyTiming timing;
 };
@@ -78,6 +79,7 @@ class ReplyQueue {
     ReplyTiming timing;
     AttemptId attempt_id;
     Verdict verdict = Verdict::kCommitted;
+    bool awaits_submission = false;
     Lsn local_lsn = 0;  // The LSN of its point on this node, or 0.
     // If this is null, the reply is plain, and has the remaining fields.
     std::unique_ptr<Reply> reply;
@@ -118,6 +120,7 @@ class ReplyQueue {
   PrimaryContext& context_;
   const InboundConnections& connections_;
   Queue awaiting_persistence_;
+  Queue awaiting_submission_;
   Queue awaiting_replication_;
   Queue awaiting_confirmation_;
   size_t held_bytes_ = 0;

@@ -27,6 +27,7 @@ struct Request : LockOwner {
 
   const AttemptId& get_id() const { return priority.attempt_id; }
   bool is_distributed() const { return prepare.participants.size() > 1; }
+  bool is_durable() const { return prepare.await_persistence || prepare.is_durable_without_wait; }
 
   Token token = 0;
   size_t client_index = 0;  // Among its client's requests in the RequestTable.

@@ -142,7 +142,10 @@ void Resolver::abort_request(Request& request, bool is_revocation) {
 }
 
 void Resolver::remove_resolution(const AttemptId& attempt_id, Lsn vote_lsn) {
-  if (resolutions_.erase(attempt_id) > 0) replication_waiters_.erase(vote_lsn);
+  if (resolutions_.erase(attempt_id) > 0) {
+    replication_waiters_.erase(vote_lsn);
+    submission_waiters_.erase(vote_lsn);
+  }
 }
 
 void Resolver::abort_lost_votes() {
@@ -161,12 +164,15 @@ void Resolver::abort_lost_votes() {
 }
 
 void Resolver::handle_log_progress() {
-  while (!replication_waiters_.empty() &&
-         replication_waiters_.begin()->first <= context_.log.get_replicated_lsn()) {
-    Resolution& resolution = *resolutions_.at(replication_waiters_.begin()->second);
-    replication_waiters_.erase(replication_waiters_.begin());
-    if (!resolution.is_started) run_round(resolution);
-  }
+  const auto resume_waiters = [this](absl::btree_map<Lsn, AttemptId>& waiters, Lsn lsn) {
+    while (!waiters.empty() && waiters.begin()->first <= lsn) {
+      Resolution& resolution = *resolutions_.at(waiters.begin()->second);
+      waiters.erase(waiters.begin());
+      if (!resolution.is_started) run_round(resolution);
+    }
+  };
+  resume_waiters(replication_waiters_, context_.log.get_replicated_lsn());
+  resume_waiters(submission_waiters_, context_.log.get_submitted_lsn());
 }
 
 void Resolver::sweep_votes() {
@@ -236,7 +242,12 @@ void Resolver::run_round(Resolution& resolution) {
 
   const bool is_repeat = resolution.is_started;
   if (!resolution.is_started) {
-    // The local vote counts only once it is replicated (S12).
+    // The local vote counts only once it is replicated, or submitted if it is early (S12).
+    if (!vote.is_durable() && vote.vote_lsn > context_.log.get_submitted_lsn()) {
+      submission_waiters_.emplace(vote.vote_lsn, vote.get_id());
+      context_.log.request_submission(vote.vote_lsn);
+      return;
+    }
     if (vote.vote_lsn > context_.log.get_replicated_lsn()) {
       replication_waiters_.emplace(vote.vote_lsn, vote.get_id());
       context_.log.request_replication(vote.vote_lsn);
@@ -482,7 +493,7 @@ void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {
     vote.is_sealed = true;
     set_unknown_verdict(context_.node_id, context_.state.get_failure_log(), *reply);
   }
-  replies_.send_reply(token, std::move(reply));
+  replies_.send_reply(token, std::move(reply), {.await_submission = !vote.is_durable()});
 }
 
 // The attempt has no request here: it has finished, or its prepare has not arrived.
@@ -491,7 +502,8 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
   const FailureLog& failure_log = context_.state.get_failure_log();
   const AttemptId& attempt_id = query.attempt_id;
   auto reply = replies_.create_reply(attempt_id, Verdict::kAborted);
-  ReplyCondition condition;
+  // A vote that has committed was submitted if it was early, but an update of one node has none.
+  ReplyCondition condition{.await_submission = connection.is_client()};
   if (auto outcome = connection.is_client() ? outcomes.find_client_outcome(attempt_id)
                                             : outcomes.find_peer_outcome(attempt_id)) {
     reply->verdict = Verdict::kCommitted;

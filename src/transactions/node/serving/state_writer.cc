@@ -44,6 +44,7 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
   for (const Point& point : request.vector) {
     if (point.node_id != context_.node_id) durability.merge_point(point, record.remote_points);
   }
+  if (!request.is_durable()) record_submitted_points(record.remote_points);
   record.reads = request.reads;
   record.votes = std::move(votes);
   apply_modifications(request, context_.state.get_image(), record);
@@ -172,6 +173,26 @@ void StateWriter::extend_log_to(Lsn lsn) {
 void StateWriter::inherit_local_point(std::span<const Access> accesses, DependencyVector& vector) {
   const Lsn lsn = unpersisted_writes_.find_highest_lsn(accesses);
   if (lsn != 0) context_.get_durability().merge_point(context_.make_local_point(lsn), vector);
+}
+
+void StateWriter::record_submitted_points(const DependencyVector& points) {
+  const TimePoint min_origin_time = context_.scheduler.get_time() - kSpeculationLimit;
+  for (const Point& point : points) {
+    if (point.origin_time < min_origin_time) continue;
+    if (point.node_id >= submitted_lsns_.size()) submitted_lsns_.resize(point.node_id + 1);
+    submitted_lsns_[point.node_id] = std::max(submitted_lsns_[point.node_id], point.lsn);
+  }
+}
+
+void StateWriter::age_unsubmitted_points(Request& request) const {
+  for (Point& point : request.vector) {
+    // The points of a session come from early results.
+    const bool is_submitted =
+        point.node_id == context_.node_id ||
+        point.lsn <= find_point_lsn(request.prepare.vector, point.node_id) ||
+        (point.node_id < submitted_lsns_.size() && point.lsn <= submitted_lsns_[point.node_id]);
+    if (!is_submitted) point.origin_time = kUnknownOriginTime;
+  }
 }
 
 Lsn StateWriter::find_revocation_lsn(const AttemptId& attempt_id) const {

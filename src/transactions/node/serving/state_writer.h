@@ -43,6 +43,9 @@ class StateWriter {
 
   // Merges into `vector` the local point that a read of `accesses` depends on.
   void inherit_local_point(std::span<const Access> accesses, DependencyVector& vector);
+  // The votes of durable requests leave before they are submitted. Makes each inherited point of
+  // the early `request` that may be such a vote too old for an early result.
+  void age_unsubmitted_points(Request& request) const;
   // Returns the LSN of the attempt's revocation if that is unpersisted (S3), otherwise 0.
   Lsn find_revocation_lsn(const AttemptId& attempt_id) const;
   Progress get_progress(const ProgressRequest& request) const;
@@ -59,6 +62,7 @@ class StateWriter {
     AttemptId attempt_id;
   };
 
+  void record_submitted_points(const DependencyVector& points);
   void schedule_watermark(NodeId node_id);
   void watch_unannounced_commits();
 
@@ -68,6 +72,8 @@ class StateWriter {
   std::deque<ClosedVote> closed_votes_;
   absl::btree_map<AttemptId, Lsn> revocation_lsns_;
   // The other nodes whose latest persisted LSN is not logged.
+  // By node id: the highest point that a commit of an early request has shown to be submitted.
+  std::vector<Lsn> submitted_lsns_;
   std::vector<NodeId> unlogged_node_ids_;
   // By node id: the local record with its latest persisted LSN, or the highest Lsn if there is none
   // yet.
