@@ -33,3 +33,6 @@ With seed 57, `DurableLoopOverSeveralNodesNeedsOneSyncPerCommit` measures 0.42 c
 **Cost.** None: the product is unchanged.
 
 **Test.** Each test of the table passes with the seeds 1 to 100.
+
+`DamagedDirectoryIsKeptUntilItsReplacementIsComplete` later failed with 4 of 100 seeds. A regular checkpoint preceded the discovery of the damage, and the test then combined the new manifest with the old `extents`.
+It now undoes only its own bit flips, so it also sees an overwritten block.

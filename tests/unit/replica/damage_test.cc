@@ -32,6 +32,12 @@ class DamageTest : public TestCluster {
     }
   }
 
+  static Bytes read_block(const FileContent& content, uint64_t offset) {
+    Bytes block(kDiskBlockBytes, '\0');
+    content.read(offset, block);
+    return block;
+  }
+
   void restart_on_empty_disk(TestMachine& machine) {
     machine.kill();
     machine.disk.restore_snapshot();
@@ -159,12 +165,19 @@ SAFETY_RULE_TEST_F(DamageTest, DamagedDirectoryIsKeptUntilItsReplacementIsComple
     get_replica(1).kill();
     const SimulatedDisk::Snapshot intact_files = get_replica(1).disk.take_snapshot();
     damage_files(get_replica(1), prefix);
+    const SimulatedDisk::Snapshot damaged_files = get_replica(1).disk.take_snapshot();
     start_machine(get_replica(1));
     wait_until_copying(get_replica(1));
 
+    // Undoes only the damage, since a checkpoint may have preceded its discovery.
     SimulatedDisk::Snapshot files = get_replica(1).disk.take_snapshot();
     for (const auto& [name, content] : intact_files) {
-      if (name.starts_with(prefix)) files.insert_or_assign(name, content);
+      if (!name.starts_with(prefix) || !files.contains(name)) continue;
+      for (uint64_t offset = 0; offset < content.get_size(); offset += kDiskBlockBytes) {
+        if (read_block(files.at(name), offset) == read_block(damaged_files.at(name), offset)) {
+          files.at(name).write_durably(offset, read_block(content, offset));
+        }
+      }
     }
     const StatusOr<DirectoryReport> report = inspect_files(files);
     ASSERT_EQ(report.status().message(), "");
