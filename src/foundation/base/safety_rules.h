@@ -55,7 +55,8 @@ enum class SafetyRule : uint8_t {
   kListedReplicas,       // A restart waits for a replica that only cluster.toml lists.
   kUnreplacedManagers,   // Managers that may have been replaced confirm no ballot.
   kReplicaGenerations,   // Of the processes at one address, only the latest counts.
-  kFinishedMove,         // No replica is promoted between the swap and the end of a move.
+  kDirectoryGenerations,  // Another directory counts only once the replicas have stored that.
+  kFinishedMove,          // No replica is promoted between the swap and the end of a move.
   kPairedLearner,      // A learner replaces a replica only while the primary counts the two as one.
   kSyncedMembership,   // A change succeeds only once a majority of each affected node has it.
   kConfirmedManagers,  // An empty manager uses only a list that replicas have confirmed.

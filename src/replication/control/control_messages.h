@@ -7,12 +7,11 @@
 // that it lacks, and each later Report follows the FailureEntries that it may lack.
 #pragma once
 
-#include <algorithm>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "control/exclusion.h"
+#include "control/generation.h"
 #include "control/log_position.h"
 #include "control/replica_status.h"
 #include "env/scheduler.h"
@@ -23,23 +22,6 @@ namespace minitx {
 
 // The Hello::sender_id of a replica that has tried every manager without reaching a leader.
 inline constexpr uint64_t kLeaderlessSenderId = ~uint64_t{0};
-
-// Orders the processes that have had one replica's address. The managers issue a higher one to each
-// new process, and only the highest counts toward a quorum. 0 stands for none.
-using Generation = uint64_t;
-
-// Raises each element of `known` to that of `other`. Both are indexed like a node's replicas, and
-// missing elements are 0. Returns whether `known` has changed.
-inline bool merge_generations(std::span<const Generation> other, std::vector<Generation>& known) {
-  bool has_changed = false;
-  for (size_t index = 0; index < std::min(other.size(), kMaxReplicaCount); ++index) {
-    if (other[index] <= (index < known.size() ? known[index] : 0)) continue;
-    known.resize(std::max(known.size(), index + 1));
-    known[index] = other[index];
-    has_changed = true;
-  }
-  return has_changed;
-}
 
 struct Registration {
   static constexpr MessageType kType = 128;
@@ -91,13 +73,15 @@ struct Report {
   bool awaits_confirmation = false;
   // The last CurrentBallot::round of this connection.
   uint64_t round = 0;
-  Generation generation = 0;
+  Generation generation;
   // By replica index: the highest generations that the process knows.
   std::vector<Generation> generations;
+  // `highest` has only what is synced.
+  DirectoryGenerations directory_generations;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
                 reaches_follower_majority, last_position, persisted_position, checked_positions,
                 conflict_lsn, watermark_lsn, answering_manager_count, exclusion, lacks_image,
-                awaits_confirmation, round, generation, generations)
+                awaits_confirmation, round, generation, generations, directory_generations)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
@@ -114,7 +98,7 @@ struct CurrentBallot {
   Exclusion stored_exclusion;
   // Grows with each admission of a restarted replica. A Report that returns it is later than that.
   uint64_t round = 0;
-  Generation generation = 0;            // Of the receiver.
+  Generation generation;                // Of the receiver.
   std::vector<Generation> generations;  // By replica index.
   MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, persisted_positions, stored_exclusion,
                 round, generation, generations)

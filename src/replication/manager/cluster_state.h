@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "control/exclusion.h"
+#include "control/generation.h"
 #include "control/log_position.h"
 #include "manager/state_store.h"
 #include "protocol/handshake.h"
@@ -54,7 +55,7 @@ struct BallotRecord {
   // have kept it in memory since.
   bool is_exclusion_unreverted = false;
   // By replica index: the highest Generation issued. Missing elements are 0.
-  std::vector<uint64_t> generations;
+  std::vector<Generation> generations;
   bool operator==(const BallotRecord&) const = default;
   MINITX_FIELDS(ballot, persisted_lsn)
 };

@@ -110,8 +110,14 @@ bool has_restart_quorum(const RecoveryEvidence& evidence, const CopyStates& copi
 }
 
 bool has_exclusion_quorum(const RecoveryEvidence& evidence, const CopyStates& copies) {
-  return evidence.excluded_index && copies[*evidence.excluded_index] != CopyState::kIntact &&
-         std::ranges::count(copies, CopyState::kIntact) == std::ssize(copies) - 1;
+  if (!evidence.excluded_index) return false;
+  for (size_t index = 0; index < copies.size(); ++index) {
+    const bool is_intact = copies[index] == CopyState::kIntact;
+    // The excluded replica may not know that a new directory has superseded its predecessor.
+    const bool is_counted = is_intact && evidence.replicas[index].new_directory_generation == 0;
+    if (index == evidence.excluded_index ? is_intact : !is_counted) return false;
+  }
+  return true;
 }
 
 bool has_complete_survivor(const RecoveryEvidence& evidence, const CopyStates& copies) {
@@ -188,6 +194,20 @@ size_t choose_primary(const RecoveryEvidence& evidence, const CopyStates& copies
     if (get_rank(index) > get_rank(best_index)) best_index = index;
   }
   return best_index;
+}
+
+bool is_directory_generation_synced(const RecoveryEvidence& evidence, const CopyStates& copies,
+                                    size_t index) {
+  const uint64_t generation = evidence.replicas[index].new_directory_generation;
+  size_t remaining_count = 0;
+  size_t synced_count = 0;
+  for (size_t other = 0; other < copies.size(); ++other) {
+    if (other == index || copies[other] == CopyState::kDestroyed) continue;
+    ++remaining_count;
+    synced_count +=
+        evidence.replicas[other].report->directory_generations.get_highest(index) >= generation;
+  }
+  return synced_count >= std::min(remaining_count, get_blocking_count(copies.size()));
 }
 
 bool has_election_quorum(const RecoveryEvidence& evidence) {

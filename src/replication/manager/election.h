@@ -51,6 +51,11 @@ size_t count_voters(const RecoveryEvidence& evidence, const CopyStates& copies);
 size_t choose_primary(const RecoveryEvidence& evidence, const CopyStates& copies,
                       QuorumKind quorum);
 
+// Returns whether every majority with an earlier directory of the replica at `index` has a member
+// that has synced its new_directory_generation. Until then the replica must not be promoted.
+bool is_directory_generation_synced(const RecoveryEvidence& evidence, const CopyStates& copies,
+                                    size_t index);
+
 // Returns whether the connected replicas could hold an election that relies on no exclusion.
 bool has_election_quorum(const RecoveryEvidence& evidence);
 // Returns the index of the replica that claims to be the primary of the stored ballot.

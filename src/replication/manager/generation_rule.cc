@@ -7,13 +7,17 @@ namespace {
 
 // The low bits are random, because managers that have lost their state can repeat a count.
 constexpr int kRandomBitCount = 24;
-constexpr Generation kRandomMask = (Generation{1} << kRandomBitCount) - 1;
+constexpr uint64_t kRandomMask = (uint64_t{1} << kRandomBitCount) - 1;
+
+uint64_t draw_higher_number(uint64_t number, Scheduler& scheduler) {
+  return (number | kRandomMask) + 1 + (scheduler.generate_random() & kRandomMask);
+}
 
 }  // namespace
 
 Generation get_generation(NodeId node_id, size_t replica_index, const StateKeeper& keeper) {
   const std::vector<Generation>& generations = keeper.get_state().ballots[node_id].generations;
-  return replica_index < generations.size() ? generations[replica_index] : 0;
+  return replica_index < generations.size() ? generations[replica_index] : Generation{};
 }
 
 bool adopt_generations(NodeId node_id, const Report& report, StateKeeper& keeper) {
@@ -26,16 +30,22 @@ bool adopt_generations(NodeId node_id, const Report& report, StateKeeper& keeper
 Generation assign_generation(NodeId node_id, size_t replica_index, const Report& report,
                              bool is_attached, Scheduler& scheduler, StateKeeper& keeper) {
   const Generation latest = get_generation(node_id, replica_index, keeper);
-  if (latest != 0 &&
+  if (latest.process != 0 &&
       (report.generation == latest || !is_rule_enabled(SafetyRule::kReplicaGenerations))) {
     return latest;
   }
   const bool has_restarted = report.awaits_confirmation && !is_voter(report.status);
-  if (report.generation != 0 && (is_attached || !has_restarted)) return 0;
+  if (report.generation.process != 0 && (is_attached || !has_restarted)) return {};
+  // The lock of a directory proves that its earlier processes have ended.
+  const bool has_latest_directory = report.directory_generations.own == latest.directory &&
+                                    (latest.directory != 0 || report.status.last_lsn != 0);
+  const bool keeps_directory =
+      has_latest_directory || !is_rule_enabled(SafetyRule::kDirectoryGenerations);
   std::vector<Generation>& generations = keeper.modify_state().ballots[node_id].generations;
   generations.resize(std::max(generations.size(), replica_index + 1));
-  return generations[replica_index] =
-             (latest | kRandomMask) + 1 + (scheduler.generate_random() & kRandomMask);
+  return generations[replica_index] = {
+             keeps_directory ? latest.directory : draw_higher_number(latest.directory, scheduler),
+             draw_higher_number(latest.process, scheduler)};
 }
 
 }  // namespace minitx

@@ -13,8 +13,8 @@ Generation get_generation(NodeId node_id, size_t replica_index, const StateKeepe
 // Merges report.generations, which an old state of the managers lacks. Returns whether any rose.
 bool adopt_generations(NodeId node_id, const Report& report, StateKeeper& keeper);
 // Returns the generation of the process that registers with `report`, and issues one to a new
-// process. Returns 0 if a later process has superseded it. `is_attached`: some process with that
-// address is attached.
+// process. Returns an empty one if a later process has superseded it. `is_attached`: some process
+// with that address is attached.
 Generation assign_generation(NodeId node_id, size_t replica_index, const Report& report,
                              bool is_attached, Scheduler& scheduler, StateKeeper& keeper);
 

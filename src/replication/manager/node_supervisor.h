@@ -106,7 +106,7 @@ class NodeSupervisor {
     // Of the last report in which the replica did not lag with a stalled or full disk.
     TimePoint syncing_time;
     TimePoint reconnect_deadline = TimePoint::min();
-    Generation generation = 0;
+    Generation generation;
     uint64_t attach_round = 0;
     uint64_t synced_membership_version = 0;
     // It was fenced for an election that has promoted a replica.
@@ -114,6 +114,10 @@ class NodeSupervisor {
     bool is_confirmed = false;
 
     bool awaits_confirmation() const { return report.awaits_confirmation && !is_confirmed; }
+    // See ReplicaEvidence.
+    uint64_t get_new_directory_generation() const {
+      return generation.directory == report.directory_generations.own ? 0 : generation.directory;
+    }
   };
 
   struct UndecidedReplacement {
@@ -164,7 +168,8 @@ class NodeSupervisor {
   // only the replicas that have returned `round`.
   bool may_confirm_replica(size_t index, uint64_t round) const;
   bool are_managers_current(size_t index, uint64_t round) const;
-  bool is_predecessor_fenced(size_t index, uint64_t round, uint64_t membership_version) const;
+  bool is_predecessor_fenced(size_t index, uint64_t round, uint64_t membership_version,
+                             uint64_t directory_generation = 0) const;
   void record_exclusion();
 
   // Elections and hand-overs, in node_supervisor.cc.

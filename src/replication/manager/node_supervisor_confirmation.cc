@@ -35,12 +35,15 @@ void NodeSupervisor::update_confirmations() {
 
 bool NodeSupervisor::may_confirm_replica(size_t index, uint64_t round) const {
   if (!are_managers_current(index, round)) return false;
-  // A replica with a record has been confirmed before. Any other may have a predecessor that still
-  // runs, at a former address or at the same one.
-  if (replicas_[index].report.status.last_lsn != 0) return true;
+  // A replica with a record and the latest directory has been confirmed before. Any other may have
+  // a predecessor that still runs, at a former address or at the same one.
+  const ReplicaView& replica = replicas_[index];
+  if (replica.report.status.last_lsn != 0 && replica.get_new_directory_generation() == 0)
+    return true;
   const Membership& membership = keeper_.get_state().membership;
   const bool has_moved = !get_replacement(membership, node_id_, index).former_addresses.empty();
-  return is_predecessor_fenced(index, round, has_moved ? membership.version : 0) ||
+  return is_predecessor_fenced(index, round, has_moved ? membership.version : 0,
+                               replica.get_new_directory_generation()) ||
          !is_rule_enabled(SafetyRule::kSyncedReplacement);
 }
 
@@ -78,10 +81,11 @@ bool NodeSupervisor::has_half_of_copies() const {
   return intersects_every_majority(copy_count, replicas_.size());
 }
 
-// Every majority with the predecessor then has a replica that knows the successor's generation and
-// has synced its address.
+// Every majority with the predecessor then has a replica that has synced the successor's generation
+// and address.
 bool NodeSupervisor::is_predecessor_fenced(size_t index, uint64_t round,
-                                           uint64_t membership_version) const {
+                                           uint64_t membership_version,
+                                           uint64_t directory_generation) const {
   size_t remaining_count = 0;
   size_t informed_count = 0;
   for (size_t other = 0; other < replicas_.size(); ++other) {
@@ -89,7 +93,8 @@ bool NodeSupervisor::is_predecessor_fenced(size_t index, uint64_t round,
     const ReplicaView& view = replicas_[other];
     ++remaining_count;
     informed_count += view.channel != nullptr && view.report.round >= round &&
-                      view.synced_membership_version >= membership_version;
+                      view.synced_membership_version >= membership_version &&
+                      view.report.directory_generations.get_highest(index) >= directory_generation;
   }
   return informed_count >= std::min(remaining_count, get_blocking_count(replicas_.size()));
 }

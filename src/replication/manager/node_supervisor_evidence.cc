@@ -137,6 +137,7 @@ RecoveryEvidence NodeSupervisor::collect_evidence(
     evidence.replicas.push_back({get_config().replicas[index].address,
                                  is_present(replica) ? &replica.report : &kAbsentReport,
                                  detector_.get_watermark(node_id_, index), failure_counts_[index]});
+    evidence.replicas.back().new_directory_generation = replica.get_new_directory_generation();
   }
   if (const FailureEntry* entry = keeper_.get_state().failure_log.find_latest_entry(node_id_)) {
     const BallotRecord& record = keeper_.get_state().ballots[node_id_];

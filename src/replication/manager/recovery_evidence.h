@@ -23,6 +23,9 @@ struct ReplicaEvidence {
   uint32_t failure_count = 0;
   // The replica has restarted, and the connected replicas do not suffice to confirm its ballot.
   bool is_unconfirmable = false;
+  // The Generation::directory of the replica if no manager has confirmed it yet, and otherwise 0.
+  // Until then, a process on another directory may be a voter at this address.
+  uint64_t new_directory_generation = 0;
 };
 
 // What a replica of another node can testify.

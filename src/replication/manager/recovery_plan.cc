@@ -213,6 +213,11 @@ RecoveryPlan continue_election(const RecoveryEvidence& evidence, const ElectionE
                 election.client_poll_state == PollState::kNotRequested ? RecoveryStep::kPollClients
                                                                        : RecoveryStep::kNone};
   }
+  if (!is_directory_generation_synced(evidence, copies, index)) {
+    return Wait{WaitKind::kElection,
+                fmt::format("the other replicas are storing that replica {} has a new directory",
+                            evidence.replicas[index].address)};
+  }
   if (is_answer_expected && !election.has_grace_period_ended) {
     return await_election(RecoveryStep::kAwaitGracePeriod);
   }

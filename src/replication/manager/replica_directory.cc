@@ -353,11 +353,11 @@ void ReplicaDirectory::schedule_admission(SessionId id) {
       const bool is_unknown_voter =
           is_voter(session.report->status) && node_id < supervisors_.size() &&
           supervisors_[node_id].is_state_confirmed() &&
-          get_generation(node_id, index, keeper_) != 0 &&
+          get_generation(node_id, index, keeper_).process != 0 &&
           session.report->generation > get_generation(node_id, index, keeper_);
       close_superseded_sessions(id, *session.report);
       session.generation =
-          is_unknown_voter ? 0
+          is_unknown_voter ? Generation{}
                            : assign_generation(node_id, index, *session.report,
                                                is_attached(node_id, index), scheduler_, keeper_);
     }
@@ -368,7 +368,7 @@ void ReplicaDirectory::schedule_admission(SessionId id) {
 
 bool ReplicaDirectory::is_superseded(const Session& session, size_t replica_index) const {
   return session.generation != get_generation(session.hello.node_id, replica_index, keeper_) ||
-         session.generation == 0;
+         session.generation.process == 0;
 }
 
 void ReplicaDirectory::close_superseded_sessions(SessionId id, const Report& report) {
@@ -410,7 +410,7 @@ void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
   Session& session = sessions_.at(id);
   const std::pair key(session.hello.node_id, replica_index);
   if (is_superseded(session, replica_index)) {
-    if (session.report->generation != 0) session.channel.send(Superseded{});
+    if (session.report->generation.process != 0) session.channel.send(Superseded{});
     return close_session(id);
   }
   if (const auto found = attached_sessions_.find(key); found != attached_sessions_.end()) {

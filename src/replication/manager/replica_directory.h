@@ -73,8 +73,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
     std::optional<Registration> registration;
     bool awaits_replica_state = false;
     uint64_t synced_membership_version = 0;
-    // 0 if the replica is no member, or is superseded.
-    Generation generation = 0;
+    // Empty if the replica is no member, or is superseded.
+    Generation generation;
     // The latest report, while the session is not attached.
     std::optional<Report> report;
     uint64_t returned_round = 0;

@@ -116,7 +116,7 @@ class Follower {
   // then fails on the AppendReply that has the new value, so no proxy confirms its reads.
   uint64_t incarnation_ = scheduler_.generate_random();
   bool is_voter_ = false;
-  Generation generation_ = 0;
+  Generation generation_;
   bool has_refused_old_primary_ = false;
   uint64_t acknowledgment_count_ = 0;
 

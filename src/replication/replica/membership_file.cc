@@ -15,10 +15,22 @@ struct LegacyRecord {
   MINITX_FIELDS(cluster_id, membership)
 };
 
+// The payload of release 0.5.0.
+struct RecordWithoutGenerations {
+  ClusterId cluster_id = 0;
+  Membership membership;
+  std::string address;
+  bool is_released = false;
+  MINITX_FIELDS(cluster_id, membership, address, is_released)
+};
+
 }  // namespace
 
 MembershipRecord decode_membership_record(ClusterId cluster_id, const MirroredValue& value) {
   std::optional<MembershipRecord> record = decode<MembershipRecord>(value.payload);
+  if (const auto old = decode<RecordWithoutGenerations>(value.payload)) {
+    record = {old->cluster_id, old->membership, old->address, old->is_released};
+  }
   if (const auto legacy = decode<LegacyRecord>(value.payload)) {
     record = {legacy->cluster_id, migrate_membership(legacy->membership)};
   }
@@ -49,7 +61,8 @@ StatusOr<MembershipRecord> MembershipFile::load_record() {
   return read_membership_record(context_.disk, cluster_id_);
 }
 
-void MembershipFile::store_membership(const Membership& membership, Task on_synced) {
+void MembershipFile::store_membership(const Membership& membership,
+                                      const DirectoryGenerations& generations, Task on_synced) {
   if (!file_) {
     const StatusOr<MirroredValue> value = read_value_to_overwrite(context_.disk, kMembershipName);
     // After a lack of descriptors, the next call tries again.
@@ -61,11 +74,15 @@ void MembershipFile::store_membership(const Membership& membership, Task on_sync
     const MembershipRecord record = decode_membership_record(cluster_id_, *value);
     if (record.address == address_ && !record.is_released) {
       stored_version_ = record.membership.version;
+      stored_generations_ = record.generations;
     }
   }
-  if (!stored_version_ || membership.version > *stored_version_) {
+  if (!stored_version_ || membership.version > *stored_version_ ||
+      generations != stored_generations_) {
     stored_version_ = membership.version;
-    payload_ = encode(MembershipRecord{cluster_id_, membership, address_});
+    stored_generations_ = generations;
+    payload_ = encode(
+        MembershipRecord{cluster_id_, membership, address_, /*is_released=*/false, generations});
     file_->store(payload_);
   }
   file_->wait_until_durable(std::move(on_synced));

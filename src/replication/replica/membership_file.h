@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "control/generation.h"
 #include "protocol/handshake.h"
 #include "storage/mirrored_file.h"
 
@@ -18,7 +19,8 @@ struct MembershipRecord {
   std::string address;
   // `minitx release` has set `address`, and no replica has started on the directory since.
   bool is_released = false;
-  MINITX_FIELDS(cluster_id, membership, address, is_released)
+  DirectoryGenerations generations;
+  MINITX_FIELDS(cluster_id, membership, address, is_released, generations)
 };
 
 // These functions return no address and membership version 0 if the file is missing, damaged or
@@ -38,10 +40,11 @@ class MembershipFile final : private FailureOnlyStorageHandler {
   StatusOr<MembershipRecord> load_record();
   // The result of read_backup_id. Valid after load_record.
   uint64_t get_backup_id() const { return backup_id_; }
-  // Stores the address and `membership`, unless the file has that version. Runs `on_synced` once
-  // they are durable, possibly inside this call, or never if the process lacks a descriptor.
+  // Stores the address, `membership` and `generations`, unless the file has them. Runs `on_synced`
+  // once they are durable, possibly inside this call, or never if the process lacks a descriptor.
   // Precondition: the directory holds no foreign files, because they are renamed before an erasure.
-  void store_membership(const Membership& membership, Task on_synced);
+  void store_membership(const Membership& membership, const DirectoryGenerations& generations,
+                        Task on_synced);
   // Runs `on_synced` once both copies are durable, possibly inside this call.
   void rewrite_removed_copies(Task on_synced);
 
@@ -58,6 +61,7 @@ class MembershipFile final : private FailureOnlyStorageHandler {
   Timer file_check_timer_{context_.scheduler};
   // Empty until the file has address_.
   std::optional<uint64_t> stored_version_;
+  DirectoryGenerations stored_generations_;
   uint64_t backup_id_ = 0;
 };
 

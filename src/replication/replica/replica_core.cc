@@ -54,6 +54,7 @@ Status ReplicaCore::start() {
   Status address_status = check_directory_address(record, address_, directory_);
   if (record.is_released && !address_status.ok()) return address_status;
   if (is_rule_enabled(SafetyRule::kStoredMembership)) membership_ = std::move(record.membership);
+  if (address_status.ok()) restore_generations(record.generations);
   update_manager_addresses();
   if (membership_.version == 0) membership_.nodes = config_.nodes;
   config_.nodes = membership_.nodes;

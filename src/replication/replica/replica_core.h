@@ -127,8 +127,11 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool handle_message(const GetReplicaMembership& request);
   bool is_manager_list_outdated(const std::vector<std::string>& addresses) const override;
   void update_manager_addresses();
-  // `on_synced` never runs if the directory holds foreign files.
+  // Stores the DirectoryGenerations too. `on_synced` never runs if the directory holds foreign
+  // files.
   void store_membership(Task on_synced = [] {});
+  void restore_generations(const DirectoryGenerations& stored);
+  DirectoryGenerations get_directory_generations() const;
   // Answers the tool, unless this fails.
   Status change_managers(uint64_t tool_id, const SetManagers& request);
 
@@ -162,6 +165,9 @@ class ReplicaCore final : private LocalCopy::Observer,
   uint64_t round_ = 0;
   Exclusion known_exclusion_;
   std::vector<Generation> generations_;
+  // See DirectoryGenerations::own.
+  uint64_t own_directory_generation_ = 0;
+  DirectoryGenerations synced_generations_;
   // A stopping replica keeps its role until it is exiting.
   bool is_stopping_ = false;
   bool is_exiting_ = false;

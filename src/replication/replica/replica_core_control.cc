@@ -96,7 +96,10 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
     }
   }
   follower_.set_generation(current.generation);
-  merge_generations(current.generations, generations_);
+  const bool has_new_generation = merge_generations(current.generations, generations_);
+  if (has_new_generation && copy_.has_foreign_files()) manager_.schedule_report();
+  if (current.is_confirmed) own_directory_generation_ = current.generation.directory;
+  if (get_directory_generations() != synced_generations_) store_membership();
   if (round_ != current.round || known_exclusion_ != current.stored_exclusion) {
     manager_.schedule_report();
   }
@@ -351,6 +354,10 @@ Report ReplicaCore::create_report() {
   report.round = round_;
   report.generation = follower_.get_generation();
   report.generations = generations_;
+  report.directory_generations = get_directory_generations();
+  // A directory with foreign files stores nothing, and its next process needs a new generation.
+  if (!copy_.has_foreign_files())
+    report.directory_generations.highest = synced_generations_.highest;
   report.answering_manager_count = manager_.count_answering_managers();
   return report;
 }

@@ -13,13 +13,31 @@ void ReplicaCore::store_membership(Task on_synced) {
   // Until a leader has admitted the replica, its address may still change, as after a canceled
   // plan.
   if (membership_.version == 0) return on_synced();
-  membership_file_.store_membership(membership_, [this, version = membership_.version,
-                                                  on_synced = std::move(on_synced)]() mutable {
-    if (std::exchange(synced_membership_version_, version) != version) {
-      manager_.get_channel().send(MembershipSynced{version});
-    }
-    on_synced();
-  });
+  const DirectoryGenerations generations = get_directory_generations();
+  membership_file_.store_membership(
+      membership_, generations,
+      [this, generations, version = membership_.version,
+       on_synced = std::move(on_synced)]() mutable {
+        if (std::exchange(synced_generations_, generations).highest != generations.highest) {
+          manager_.schedule_report();
+        }
+        if (std::exchange(synced_membership_version_, version) != version) {
+          manager_.get_channel().send(MembershipSynced{version});
+        }
+        on_synced();
+      });
+}
+
+void ReplicaCore::restore_generations(const DirectoryGenerations& stored) {
+  synced_generations_ = stored;
+  own_directory_generation_ = stored.own;
+  for (const uint64_t directory : stored.highest) generations_.push_back({.directory = directory});
+}
+
+DirectoryGenerations ReplicaCore::get_directory_generations() const {
+  DirectoryGenerations result{.own = own_directory_generation_};
+  for (const Generation& generation : generations_) result.highest.push_back(generation.directory);
+  return result;
 }
 
 bool ReplicaCore::handle_message(const Membership& membership) {

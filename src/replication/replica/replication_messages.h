@@ -47,7 +47,7 @@ struct Follow {
   bool is_log_full = false;  // See LocalCopy.
   // The follower counts in elections, also while it receives a copy and so acknowledges no record.
   bool is_voter = false;
-  Generation generation = 0;
+  Generation generation;
   MINITX_FIELDS(last_position, persisted_position, incarnation, needs_copy, is_log_full, is_voter,
                 generation)
 };

@@ -3,6 +3,7 @@
 
 #include "control/former_addresses.h"
 #include "control/replacement_rule.h"
+#include "manager/file_state_store.h"
 #include "replica/membership_file.h"
 #include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
@@ -378,6 +379,92 @@ TEST_F(RebuiltHostTest, SuccessorDoesNotVoteAfterTheFormerMachineHasCounted) {
   world_.get_network().heal_partitions();
   world_.run_for(15s);
   EXPECT_FALSE(is_voter(rebuilt.get_status()));
+}
+
+// The only manager shares the host of replica 2, and both are rebuilt. Replica 1 resolves their
+// names to the new machine, and so does replica 0 until the former machine returns.
+class RebuiltManagerHostTest : public SingleConfigurationTest {
+ protected:
+  struct Names {
+    std::string replica = "node0-2:1";
+    std::string manager = "manager:1";
+  };
+
+  std::unique_ptr<Network> create_network(SimulatedProcess& process) override {
+    Names& names = names_[process.get_host_name()];
+    Network& inner = *inner_networks_.emplace_back(
+        std::make_unique<RenamingNetwork>(process, "node0-2:1", names.replica));
+    return std::make_unique<RenamingNetwork>(inner, "manager:1", names.manager);
+  }
+
+  // Starts the server of `former` on an empty disk.
+  TestMachine& start_successor(const TestMachine& former, const std::string& host_name) {
+    names_[host_name] = kRebuiltNames;
+    TestMachine& machine = add_machine(host_name, former.node_id);
+    machine.process = std::make_unique<SimulatedProcess>(world_, host_name);
+    machine.mount = machine.disk.mount(*machine.process);
+    machine.network = create_network(*machine.process);
+    if (former.node_id) {
+      machine.replica =
+          std::make_unique<Replica>(config_, 0, former.address, 2, *machine.process,
+                                    *machine.network, *machine.mount, replica_options_);
+      EXPECT_TRUE(machine.replica->start([](const Status&) {}).ok());
+    } else {
+      machine.store = create_file_state_store(*machine.process, *machine.mount);
+      machine.manager =
+          std::make_unique<Manager>(config_, former.address, 2, *machine.process, *machine.network,
+                                    *machine.store, manager_options_);
+      EXPECT_TRUE(machine.manager->start([](const Status&) {}).ok());
+    }
+    return machine;
+  }
+
+  const Names kRebuiltNames{"rebuilt:1", "rebuilt-manager:1"};
+  // By host name.
+  std::map<std::string, Names> names_;
+  std::vector<std::unique_ptr<Network>> inner_networks_;
+};
+
+SAFETY_RULE_TEST_F(RebuiltManagerHostTest, FormerDirectoryGivesNoSecondMajority,
+                   SafetyRule::kDirectoryGenerations) {
+  start_cluster(3, 2);
+  increment_counter();
+  ASSERT_TRUE(get_replica(0).get_status().is_serving);
+  // Node 1 stays with the former manager, and proves to it that no move has replaced it.
+  get_replica(2).kill();
+  partition_machines({&get_manager()}, {&get_replica(0), &get_replica(1)});
+  for (const size_t index : {0, 1}) names_[get_replica(index).address] = kRebuiltNames;
+  const TestMachine& manager = start_successor(get_manager(), kRebuiltNames.manager);
+  const TestMachine& rebuilt = start_successor(get_replica(2), kRebuiltNames.replica);
+  ASSERT_TRUE(becomes_voter(rebuilt));
+  world_.run_for(1s);
+
+  world_.get_network().heal_partitions();
+  names_[get_replica(0).address] = {};
+  partition_machines({&get_replica(0)}, {&get_replica(1), &rebuilt, &manager});
+  start_machine(get_replica(2));
+  wait_until(
+      [&] { return get_replica(1).get_status().is_serving || rebuilt.get_status().is_serving; });
+  EXPECT_FALSE(becomes_voter(get_replica(2)));
+}
+
+TEST_F(SingleConfigurationTest, ReplicaKeepsTheGenerationsOfTheDirectories) {
+  start_cluster(3);
+  increment_counter();
+  const auto read_generations = [&](size_t index) {
+    return read_membership_record(*get_replica(index).mount, config_.cluster_id)->generations;
+  };
+  const uint64_t first_generation = read_generations(2).own;
+  get_replica(2).kill();
+  start_machine(get_replica(2));
+  ASSERT_TRUE(becomes_voter(get_replica(2)));
+  EXPECT_EQ(read_generations(2).own, first_generation);
+  restart_on_snapshot(get_replica(2), {});
+  ASSERT_TRUE(becomes_voter(get_replica(2)));
+  EXPECT_GT(read_generations(2).own, first_generation);
+  for (const size_t index : {0, 1}) {
+    EXPECT_EQ(read_generations(index).get_highest(2), read_generations(2).own);
+  }
 }
 
 TEST_F(RebuiltHostTest, FormerMachineDoesNotDisplaceItsSuccessor) {
