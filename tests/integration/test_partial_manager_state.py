@@ -35,7 +35,9 @@ def resume_deposed_primary(cluster):
             path.unlink()
         for server in [destroyed, *followers]:
             shutil.rmtree(server.data_directory)
-    emptied.start_process()
+    # Managers without a state elect a leader only if all take part.
+    for manager in [emptied, destroyed]:
+        manager.start_process()
     cluster.wait_for_leading_manager()
     wait_until(lambda: cluster.get_replica_status(primary).get("pid"), "the deposed primary")
     addresses = ",".join(each.address for each in [destroyed, *followers])

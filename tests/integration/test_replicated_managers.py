@@ -72,12 +72,20 @@ def test_hosts_start_one_by_one(allocate_cluster, hosts):
     assert [get_host(manager) for manager in cluster.get_status()["managers"]] == hosts
 
 
-def test_manager_restarts_on_an_empty_disk_while_another_is_down(cluster):
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_manager_restarts_on_an_empty_disk_while_another_is_down(cluster, hosts, is_replaced):
     with CounterLoad(cluster, node_count=2) as load:
         cluster.stop("--kill", "--manager", 2)
         cluster.stop("--kill", "--manager", 0)
         shutil.rmtree(cluster.directory / "data" / "manager-0")
         cluster.start("--manager", 0)
+        # The former machine of manager 0 could be a majority with manager 2.
+        if is_replaced:
+            cluster.run("replace", "--manager", 2, "--with", hosts[0].rpartition(".")[0] + ".9")
+        else:
+            cluster.start("--manager", 2)
+        cluster.wait_until_healthy()
+        cluster.stop("--kill", "--manager", 2)
         fail_over_primary(cluster, load)
 
 

@@ -43,6 +43,13 @@ struct ManagerList {
   MINITX_FIELDS(addresses, former_addresses)
 };
 
+// Names the state directory that counts at a manager's address. The replicated state has one for
+// each address, or 0 if no process there has had the state. A directory has the generation that its
+// own copy of the state gives its address.
+using ManagerGeneration = uint64_t;
+// Also that of a copy without a generation, as the releases up to 0.5.0 stored it.
+inline constexpr ManagerGeneration kFirstManagerGeneration = 1;
+
 enum class ConsensusRole : uint8_t { kLeaderless, kCandidate, kFollower, kLeader };
 
 // Sent at every heartbeat and after every change.
@@ -73,10 +80,13 @@ struct PeerStatus {
   bool has_evidence = false;
   // The sender's state includes what every manager had stored, even if some disks were old.
   bool has_merged_state = false;
+  // The sender's index in the list, and by index, the generations in its accepted state.
+  uint32_t index = 0;
+  std::vector<ManagerGeneration> generations;
   bool operator==(const PeerStatus&) const = default;
-  MINITX_FIELDS(incarnation, heard_mask, role, promised_term, is_promise_stored, has_disk_fault,
-                accepted_position, stored_position, round, is_voter, is_settled, has_quorum,
-                is_stopping, has_evidence, has_merged_state)
+  MINITX_FIELDS(index, generations, incarnation, heard_mask, role, promised_term, is_promise_stored,
+                has_disk_fault, accepted_position, stored_position, round, is_voter, is_settled,
+                has_quorum, is_stopping, has_evidence, has_merged_state)
 };
 
 struct NamedValue {

@@ -17,6 +17,13 @@ namespace {
 constexpr int kShortTermFactor = 10;
 constexpr int kMaxTimeoutFactor = 32;
 
+std::string get_generation_key(const std::string& address) { return "generation/" + address; }
+
+ManagerGeneration read_generation(const StateValues& values, const std::string& address) {
+  const auto found = values.find(get_generation_key(address));
+  return found == values.end() ? 0 : decode<ManagerGeneration>(found->second).value_or(0);
+}
+
 }  // namespace
 
 Consensus::Consensus(ClusterId cluster_id, ManagerList list, size_t own_index,
@@ -27,7 +34,8 @@ Consensus::Consensus(ClusterId cluster_id, ManagerList list, size_t own_index,
       copy_(copy),
       observer_(observer),
       status_{.incarnation = scheduler.generate_random() | 1,
-              .promised_term = copy.get_promised_term()},
+              .promised_term = copy.get_promised_term(),
+              .index = static_cast<uint32_t>(own_index)},
       followers_(list.addresses.size()),
       step_timer_(scheduler),
       heartbeat_timer_(scheduler),
@@ -110,6 +118,10 @@ void Consensus::update_own_status() {
   status_.accepted_position = copy_.get_position();
   status_.stored_position = copy_.get_stored_position();
   status_.is_voter = status_.is_voter || status_.stored_position.term == joined_term_;
+  status_.generations.clear();
+  for (const std::string& address : peers_.get_addresses()) {
+    status_.generations.push_back(read_generation(copy_.get_values(), address));
+  }
 }
 
 std::optional<size_t> Consensus::find_leader_index() const {
@@ -205,20 +217,39 @@ void Consensus::count_votes() {
   if (!has_only_state_ && !intersects_every_majority(state_count, get_manager_count())) {
     changes.emplace(kContinuityKey, Bytes());
   }
-  const size_t voter_count = std::ranges::count_if(votes, &PeerStatus::is_voter);
+  const auto is_current = [this](const PeerStatus& manager) {
+    return has_current_generation(manager, status_);
+  };
+  const size_t voter_count = std::ranges::count_if(
+      votes, [&](const PeerStatus& elector) { return elector.is_voter && is_current(elector); });
   if (!is_majority(voter_count, get_manager_count())) changes.emplace(kUnrevertedKey, Bytes());
   const size_t merged_count = std::ranges::count_if(votes, &PeerStatus::has_merged_state);
   status_.has_merged_state = std::exchange(has_only_state_, false) ||
                              merged_count >= get_majority_count(get_manager_count());
   record_term_start();
   confirmed_round_ = 0;
+  // If a majority of the directories is lost, all managers have voted, and each counts at once.
+  const bool has_current_majority =
+      is_majority(std::ranges::count_if(votes, is_current), get_manager_count());
   for (size_t index = 0; index < get_manager_count(); ++index) {
-    const PeerStatus* peer = peers_.find_status(index);
-    const bool has_voted = peer && peer->promised_term == status_.promised_term;
-    followers_[index] = {.incarnation = has_voted ? peer->incarnation : 0};
+    const PeerStatus* peer = index == status_.index ? &status_ : peers_.find_status(index);
+    const bool is_admitted = peer && peer->promised_term == status_.promised_term &&
+                             (is_current(*peer) || !has_current_majority);
+    followers_[index] = {.incarnation = is_admitted ? peer->incarnation : 0};
+    if (is_admitted && get_manager_count() > 1) changes.merge(issue_generation(index, *peer));
   }
   copy_.apply_update({status_.promised_term, copy_.get_position().version + 1}, changes, false);
+  update_own_status();
   observer_.handle_term_start();
+}
+
+StateValues Consensus::issue_generation(size_t index, const PeerStatus& manager) {
+  const bool is_current = has_current_generation(manager, status_);
+  if (is_current && status_.generations[index] != 0) return {};
+  const ManagerGeneration generation =
+      is_current ? kFirstManagerGeneration
+                 : scheduler_.generate_random() | (kFirstManagerGeneration + 1);
+  return {{get_generation_key(peers_.get_addresses()[index]), encode(generation)}};
 }
 
 void Consensus::handle_update(const StateUpdate& update) {
@@ -246,7 +277,8 @@ const PeerStatus* Consensus::find_follower(size_t index) const {
   const PeerStatus* peer = peers_.find_status(index);
   const Follower& follower = followers_[index];
   const bool is_admitted = peer && peer->incarnation == follower.incarnation &&
-                           follower.admission_round <= confirmed_round_;
+                           follower.admission_round <= confirmed_round_ &&
+                           !follower.generation_position;
   return is_admitted ? peer : nullptr;
 }
 
@@ -269,6 +301,11 @@ void Consensus::lead_followers() {
     is_deposed = is_deposed || peer->promised_term > term;
     if (peer->incarnation == followers_[index].incarnation) continue;
     followers_[index] = {peer->incarnation, ++status_.round};
+    replicate_changes(issue_generation(index, *peer));
+    if (!has_current_generation(*peer, status_)) {
+      followers_[index].generation_position = copy_.get_position();
+    }
+    update_own_status();
   }
   if (is_deposed || !holds_for_majority([](const PeerStatus&) { return true; })) {
     return end_term();
@@ -281,6 +318,12 @@ void Consensus::lead_followers() {
   };
   if (is_confirmed(status_.round)) confirmed_round_ = status_.round;
   for (size_t index = 0; index < get_manager_count(); ++index) {
+    std::optional<StatePosition>& position = followers_[index].generation_position;
+    if (position && holds_for_majority([&](const PeerStatus& manager) {
+          return manager.stored_position >= *position;
+        })) {
+      position.reset();
+    }
     if (find_follower(index) && !std::exchange(followers_[index].has_snapshot, true)) {
       send_update(index, copy_.get_values(), true);
     }
@@ -312,6 +355,10 @@ void Consensus::start_commit(const StateValues& changes, std::optional<size_t> e
   excluded_index_ = excluded_index;
   commit_round_ = ++status_.round;
   schedule_step();
+  replicate_changes(changes);
+}
+
+void Consensus::replicate_changes(const StateValues& changes) {
   if (changes.empty()) return;
   copy_.apply_update({status_.promised_term, copy_.get_position().version + 1}, changes, false);
   for (size_t index = 0; index < get_manager_count(); ++index) {

@@ -58,6 +58,9 @@ class Consensus final : private ManagerPeers::Observer {
     // The follower counts once this round is confirmed without it. Until then it could be the
     // restarted voter of a later leader.
     uint64_t admission_round = 0;
+    // A follower on another directory also waits until a majority has stored this position, which
+    // has its new generation, without it.
+    std::optional<StatePosition> generation_position;
     bool has_snapshot = false;
     // This term has stored all that the follower knew.
     bool is_merged = false;
@@ -75,6 +78,11 @@ class Consensus final : private ManagerPeers::Observer {
   void record_term_start();
   void end_term();
   void lead_followers();
+  // Returns the change that gives the manager at `index` a generation. It is empty if the manager
+  // has the current one, and the state records that.
+  StateValues issue_generation(size_t index, const PeerStatus& manager);
+  // Applies `changes` to the copy, and sends them to the followers.
+  void replicate_changes(const StateValues& changes);
   void send_update(size_t index, const StateValues& values, bool is_snapshot);
 
   size_t get_manager_count() const { return followers_.size(); }

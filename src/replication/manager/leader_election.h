@@ -9,10 +9,15 @@
 
 namespace minitx {
 
+// Returns whether `manager` has the directory that counts at its address, by the state of `latest`.
+// Otherwise a process on another directory may be part of a majority that `latest` does not hear.
+bool has_current_generation(const PeerStatus& manager, const PeerStatus& latest);
+
 // A majority of voters holds every committed change, and so do all managers together unless several
 // disks are old. Any other majority first waits for the absent managers, until it is settled. Its
 // leader may then lack changes, which it recovers from the replicas before it acts on a node.
-// Managers that are all empty never suffice: they may be additions to one that leads alone.
+// In a majority, only the current generations count. Managers that are all empty never suffice:
+// they may be additions to one that leads alone.
 bool is_election_quorum(std::span<const PeerStatus> electors, size_t manager_count);
 
 // Returns the incarnation with the latest state among those that have a quorum. Among equals it

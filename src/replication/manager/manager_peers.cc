@@ -116,7 +116,7 @@ bool ManagerPeers::handle_inbound_message(size_t index, ByteView message) {
     return true;
   }
   const auto status = decode_message<PeerStatus>(message);
-  if (!status || status->incarnation == 0) return false;
+  if (!status || status->incarnation == 0 || status->index != index) return false;
   Peer& peer = peers_[index];
   const Incarnation old_incarnation = std::exchange(peer.status, *status).incarnation;
   peer.is_heard = true;

@@ -249,6 +249,42 @@ TEST_F(ConsensusTest, RevertedManagerGivesADeposedLeaderNoMajority) {
   EXPECT_FALSE(set_size(0, 2));
 }
 
+// The process that has left manager 2's address may run on another machine, beside manager 0.
+SAFETY_RULE_TEST_F(ConsensusTest, EmptyDirectoryCompletesNoMajority,
+                   SafetyRule::kManagerGenerations) {
+  start_all();
+  machines_[2].kill();
+  machines_[2].disk.restore_snapshot();
+  isolate_manager(0);
+  start_manager(2);
+  ASSERT_FALSE(wait_for_leader({1, 2}));
+  world_.get_network().heal_partitions();
+  ASSERT_TRUE(wait_for_leader({0, 1, 2}));
+  ASSERT_TRUE(set_size(leader_index_, 2));
+  world_.run_for(1s);
+  machines_[0].kill();
+  ASSERT_TRUE(wait_for_leader({1, 2}, options_.settle_time / 2));
+  EXPECT_EQ(get_size(), 2);
+}
+
+SAFETY_RULE_TEST_F(ConsensusTest, OnlyTheLastAdmittedDirectoryCompletesAMajority,
+                   SafetyRule::kManagerGenerations) {
+  start_all();
+  const auto swap_directory = [&](const SimulatedDisk::Snapshot& directory) {
+    machines_[2].kill();
+    SimulatedDisk::Snapshot previous = machines_[2].disk.take_snapshot();
+    machines_[2].disk.restore_snapshot(directory);
+    start_manager(2);
+    world_.run_for(3s);
+    return previous;
+  };
+  const SimulatedDisk::Snapshot rebuilt_directory = swap_directory(swap_directory({}));
+  ASSERT_TRUE(machines_[0].manager->get_cluster_status().lagging_managers.empty());
+  isolate_manager(0);
+  swap_directory(rebuilt_directory);
+  EXPECT_FALSE(wait_for_leader({1, 2}));
+}
+
 TEST_F(ConsensusTest, AddedManagersJoinTheRunningOneAndNeverLeadWithoutIt) {
   ClusterConfig old_config = config_;
   old_config.managers.resize(1);
@@ -361,13 +397,15 @@ TEST_F(ConsensusTest, TermOfAFormerListDisplacesNoLaterChange) {
 
 TEST_F(ConsensusTest, LateManagerRestoresAChangeThatTheLeaderLacks) {
   start_all();
+  const SimulatedDisk::Snapshot old_disk = machines_[1].disk.take_snapshot();
   isolate_manager(2);
   ASSERT_TRUE(set_size(0, 2));
   for (const size_t index : {0, 1, 2}) machines_[index].lose_power();
-  machines_[1].disk.restore_snapshot();
+  machines_[1].disk.restore_snapshot(old_disk);
   world_.get_network().heal_partitions();
   for (const size_t index : {1, 2}) start_manager(index);
   ASSERT_TRUE(wait_for_leader({1, 2}));
+  ASSERT_EQ(get_size(), 1);
   start_manager(0);
   world_.run_for(5s);
   ASSERT_TRUE(wait_for_leader({0, 1, 2}));
