@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from known_bugs import expect_known_bug
 from promises.cluster import Cluster, ClusterOptions
 from promises.environment import wait_until
 from promises.network import can_create_namespaces
@@ -33,9 +32,8 @@ def test_broken_link_between_standbys_is_a_problem(tmp_path):
         deadline = time.monotonic() + MAX_DETECTION_SECONDS
 
         def has_problem():
-            return cluster.execute_command("status", "--check").returncode == 1
+            result = cluster.execute_command("status", "--check")
+            return result.returncode == 1 and f"does not reach {second.address}" in result.stdout
 
         wait_until(lambda: has_problem() or time.monotonic() > deadline, "the deadline")
-        is_reported = has_problem()
-    with expect_known_bug("LY3", is_race=True):
-        assert is_reported
+        assert has_problem()

@@ -1,5 +1,7 @@
 #include "administration/administration_client.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <cstring>
 #include <set>
@@ -264,13 +266,23 @@ void AdministrationClient::check_manager_disks(ClusterReport& report) {
       continue;
     }
     addresses.push_back(manager.address);
-    exchanges.push_back(std::make_unique<Exchange>(*network_, manager.address, hello,
-                                                   encode(CheckManagerDisk::kType),
-                                                   CheckManagerDisk::kType));
+    exchanges.push_back(std::make_unique<Exchange>(
+        *network_, manager.address, hello, encode(CheckManagerDisk::kType, CheckManagerDisk{}),
+        CheckManagerDisk::kType));
   }
   wait_for_exchanges(exchanges);
   for (size_t index = 0; index < exchanges.size(); ++index) {
     if (!exchanges[index]->is_finished()) lagging_managers.push_back(addresses[index]);
+    const StatusOr<CheckManagerDisk> answer = exchanges[index]->decode_reply<CheckManagerDisk>();
+    if (!answer.ok()) continue;
+    // A manager that is down or lags is a problem by itself.
+    std::vector<std::string> peers = answer->unreachable_managers;
+    std::erase_if(peers,
+                  [&](const auto& peer) { return std::ranges::count(addresses, peer) == 0; });
+    if (peers.empty()) continue;
+    report.link_problems[addresses[index]] =
+        fmt::format("does not reach {}, so the loss of the leader may stop the failovers",
+                    absl::StrJoin(peers, ", "));
   }
 }
 
@@ -286,8 +298,8 @@ void AdministrationClient::probe_follower_links(ClusterReport& report) {
   }
   for (size_t attempt = 0; attempt < kLinkProbeAttemptCount; ++attempt) {
     const std::vector<ReplicaStatus> answers = call_replicas(targets, encode(ProbeLinks::kType));
-    report.link_problems.clear();
     for (size_t index = 0; index < targets.size(); ++index) {
+      report.link_problems.erase(targets[index].second);
       if (answers[index].role == ReplicaRole::kDown || answers[index].problem.empty()) continue;
       report.link_problems[targets[index].second] = answers[index].problem;
     }

@@ -38,7 +38,7 @@ struct ClusterReport {
   std::vector<ManagerStatus> managers;
   // The nodes that commit, although the leader reaches too few of their replicas to know that.
   std::vector<NodeId> unsupervised_node_ids;
-  // The answers to ProbeLinks that name a problem, by the follower's address.
+  // The broken links that a follower or a manager reports, by its address.
   std::map<std::string, std::string> link_problems;
 
   bool has_leader() const { return !status.manager_address.empty(); }

@@ -95,6 +95,10 @@ void find_manager_problems(const ClusterReport& report, std::vector<Problem>& pr
       problems.push_back({name, "has not stored the leader's state",
                           "wait a few seconds; then check the manager's log, its disk, and that "
                           "its cluster.toml lists the current managers"});
+    } else if (const auto link = report.link_problems.find(manager.address);
+               link != report.link_problems.end()) {
+      problems.push_back({name, link->second,
+                          "wait a few seconds; then repair the network between these managers"});
     }
   }
 }

@@ -61,7 +61,9 @@ inline constexpr Duration kLinkProbeTimeout = std::chrono::milliseconds(1500);
 // once a write of its state has succeeded, or at once if one just has.
 struct CheckManagerDisk {
   static constexpr MessageType kType = 216;
-  MINITX_FIELDS()
+  // Only in the answer: the addresses of the managers with which the sender exchanges no status.
+  std::vector<std::string> unreachable_managers;
+  MINITX_FIELDS(unreachable_managers)
 };
 
 // To the manager, which first polls every replica. Answered by ClusterStatus.

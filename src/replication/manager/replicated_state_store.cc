@@ -161,7 +161,7 @@ bool ReplicatedStateStore::handle_first_message(NewConnectionIterator connection
     }
   } else if (decode_message<CheckManagerDisk>(message) && consensus_) {
     connection->awaits_disk_check = !copy_.check_disk();
-    if (!connection->awaits_disk_check) channel.send(CheckManagerDisk{});
+    if (!connection->awaits_disk_check) answer_disk_check(channel);
     return true;
   }
   if (!status.ok()) send_refusal(channel.get_connection(), status);
@@ -200,11 +200,21 @@ Status ReplicatedStateStore::admit_peer(uint64_t index, const ManagerList& list,
   return {};
 }
 
+void ReplicatedStateStore::answer_disk_check(MessageChannel& channel) {
+  const ManagerPeers& peers = consensus_->get_peers();
+  CheckManagerDisk answer;
+  for (size_t index = 0; index < peers.get_addresses().size(); ++index) {
+    if (index == peers.get_own_index() || peers.find_status(index) != nullptr) continue;
+    answer.unreachable_managers.push_back(peers.get_addresses()[index]);
+  }
+  channel.send(answer);
+}
+
 void ReplicatedStateStore::handle_write() {
   if (consensus_) consensus_->schedule_step();
   for (NewConnection& connection : new_connections_) {
     if (std::exchange(connection.awaits_disk_check, false)) {
-      connection.channel->send(CheckManagerDisk{});
+      answer_disk_check(*connection.channel);
     }
   }
   if (!copy_.is_stored()) return;

@@ -77,6 +77,7 @@ class ReplicatedStateStore final : public StateStore, private Consensus::Observe
   Status admit_peer(uint64_t index, const ManagerList& list, MessageChannel& channel);
   bool handle_first_message(NewConnectionIterator connection, uint64_t sender_index,
                             ByteView message);
+  void answer_disk_check(MessageChannel& channel);
   void handle_write();
 
   const ClusterId cluster_id_;
