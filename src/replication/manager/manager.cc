@@ -299,6 +299,8 @@ class Manager::Implementation final : public StateKeeper::Observer,
     }
   }
 
+  const std::string& get_address() const override { return address_; }
+
   bool is_isolated() const override {
     return leader_ && !leader_->get_replicas().has_attached_majority() &&
            scheduler_.get_time() - leadership_start_time_ >= options_.min_leadership_duration;

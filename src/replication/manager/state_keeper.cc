@@ -4,7 +4,10 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
+
+#include "control/manager_list.h"
 
 namespace minitx {
 namespace {
@@ -12,6 +15,8 @@ namespace {
 // Only on etcd, and no part of ClusterState. While the leader is isolated, its value is
 // count_majority_nodes of the attached replicas, in decimal. Otherwise it is empty.
 constexpr char kIsolatedKey[] = "isolated";
+// Likewise. Its value is the address of the manager that has won the leadership last.
+constexpr char kLeaderKey[] = "leader";
 constexpr Duration kWriteCheckInterval = 5s;
 // No state reaches this version.
 constexpr uint64_t kUnreachableVersion = INT64_MAX;
@@ -117,6 +122,16 @@ void StateKeeper::replace_isolated_leader() {
   });
   store_.load([this](StatusOr<StoredState> stored) {
     if (!stored.ok()) return retry_after_error(stored.status());
+    const auto take_over = [&] {
+      // The write fails if the leader has renewed its leadership since the load.
+      is_takeover_requested_ = true;
+      handle_loaded_state(*stored);
+    };
+    // The replicas that know of a move no longer connect to the former address.
+    if (std::ranges::count(make_manager_list(config_.managers).former_addresses,
+                           stored->values[kLeaderKey]) != 0) {
+      return take_over();
+    }
     if (size_t leader_node_count = 0;
         absl::SimpleAtoi(stored->values[kIsolatedKey], &leader_node_count)) {
       const StatusOr<ClusterState> state = decode_state(config_.cluster_id, stored->values);
@@ -127,7 +142,7 @@ void StateKeeper::replace_isolated_leader() {
       };
       if (leader_node_count == 0 ||
           count_majority_nodes(state->membership, is_leaderless) > leader_node_count) {
-        return handle_loaded_state(*stored);
+        return take_over();
       }
     }
     timer_.start_after(options_.leader_renewal_interval, [this] { watch_leader(); });
@@ -201,7 +216,7 @@ void StateKeeper::start_write() {
     const std::string value = encode_isolation();
     // The write that wins the leadership clears the value of the previous leader.
     if (std::exchange(isolation_value_, value) != value || !is_leader_) {
-      operations_.push_back({{kIsolatedKey, value}});
+      operations_.push_back({{kIsolatedKey, value}, {kLeaderKey, observer_.get_address()}});
     }
   }
   run_next_operation();
@@ -222,6 +237,7 @@ void StateKeeper::finish_write() {
   store_error_ = write_check_error_ = {};
   apply_change(change_, stored_state_);
   if (!std::exchange(is_leader_, true)) {
+    is_takeover_requested_ = false;
     observer_.handle_leadership_gain();
   } else if (!change_.is_empty()) {
     observer_.handle_stored_change(change_);

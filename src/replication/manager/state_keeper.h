@@ -19,6 +19,7 @@ class StateKeeper {
   class Observer {
    public:
     virtual ~Observer() = default;
+    virtual const std::string& get_address() const = 0;
     // The store is empty. Without a result, the keeper loads it again later.
     virtual std::optional<Membership> get_initial_membership() const = 0;
     // The state may be old or empty: no store can prove that it was not reverted.

@@ -9,7 +9,6 @@
 #include "manager/manager.h"
 #include "protocol/message_channel.h"
 #include "simulator/shared_state_store.h"
-#include "unit/known_bugs.h"
 
 namespace minitx::simulator {
 namespace {
@@ -141,8 +140,7 @@ TEST_F(PartitionedLeaderTest, ReplacementTakesOverFromTheLeaderThatItReplaces) {
   managers_.emplace_back(config_, "third:1", 1, process, process, *stores_.back(), options_);
   ASSERT_TRUE(managers_.back().start([](const Status&) { ADD_FAILURE(); }).ok());
   for (const size_t index : {0, 1}) connect_replica(index, 0, kLeaderlessSenderId, 1);
-  const bool has_taken_over = wait_for_leader(2, 60s);
-  EXPECT_KNOWN_BUG("ETCD3", EXPECT_TRUE(has_taken_over));
+  EXPECT_TRUE(wait_for_leader(2, 60s));
 }
 
 TEST_F(PartitionedLeaderTest, TakeoverRequestsExpire) {
