@@ -7,6 +7,7 @@
 //   exclusions    an Exclusion per node
 //   unreverted    the is_exclusion_unreverted of each node
 //   generations   the generations of each node
+//   dropped       a DroppedReplacements per node
 //   nodes/<n>     the NodeConfig of 64 nodes
 //   replacements  Membership::replacements, once there are any
 //   servers       the managers and the planned nodes of the Membership
@@ -40,6 +41,26 @@ struct CopyRecord {
   MINITX_FIELDS(watermark_lsns, finished_ballot, persisted_positions)
 };
 
+struct WithdrawnReplacement {
+  std::string new_address;
+  // Replacement::version. A repeated command has a higher one.
+  uint64_t version = 0;
+  bool operator==(const WithdrawnReplacement&) const = default;
+  MINITX_FIELDS(new_address, version)
+};
+
+// The replacements of a node that a replica may still have, and that the managers do not adopt. The
+// replicas do not get this, because later managers may decide such a replacement after all.
+struct DroppedReplacements {
+  // Oldest first.
+  std::vector<WithdrawnReplacement> withdrawn;
+  // The number of former managers when a majority of the node's voters last reported. An earlier
+  // list of managers has decided no replacement that the state lacks.
+  uint64_t former_manager_count = 0;
+  bool operator==(const DroppedReplacements&) const = default;
+  MINITX_FIELDS(withdrawn, former_manager_count)
+};
+
 struct BallotRecord {
   // The highest ballot issued.
   Ballot ballot = 0;
@@ -56,6 +77,7 @@ struct BallotRecord {
   bool is_exclusion_unreverted = false;
   // By replica index: the highest Generation issued. Missing elements are 0.
   std::vector<Generation> generations;
+  DroppedReplacements dropped_replacements;
   bool operator==(const BallotRecord&) const = default;
   MINITX_FIELDS(ballot, persisted_lsn)
 };

@@ -150,10 +150,7 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   if (ballot_confirmation_ == Confirmation::kMissing && has_election_quorum(evidence)) {
     confirm_ballot();
   }
-  has_had_voter_majority_ |= is_majority(
-      std::ranges::count_if(replicas_,
-                            [](const ReplicaView& view) { return is_voter(view.report.status); }),
-      replicas_.size());
+  record_voter_majority();
   if (is_first_report && report.awaits_confirmation && find_primary_index(evidence) &&
       !has_election_quorum(evidence)) {
     host_.announce_round();

@@ -64,9 +64,10 @@ class NodeSupervisor {
   // Returns whether the attached replicas with a log intersect every majority. One of them would
   // have stored a move of a manager.
   bool has_half_of_copies() const;
-  // Returns whether a majority of voters has reported to this leader. No replacement that the
-  // leader lacked at that time, and has not made itself, can have been decided.
-  bool has_had_voter_majority() const { return has_had_voter_majority_; }
+  // Returns whether the replacement of the replica at `index`, which `reported` has and the leader
+  // lacks, is known to be undecided. `sender_address` is that of the reporting replica, if any.
+  bool is_replacement_obsolete(const Membership& reported, uint32_t index,
+                               std::string_view sender_address) const;
   // Returns whether the old configuration is known to have synced the address of the replica.
   bool is_replacement_decided(size_t index) const;
   // This leader is storing a replacement of the replica, which has `old_membership` before it.
@@ -170,6 +171,7 @@ class NodeSupervisor {
   bool are_managers_current(size_t index, uint64_t round) const;
   bool is_predecessor_fenced(size_t index, uint64_t round, uint64_t membership_version,
                              uint64_t directory_generation = 0) const;
+  void record_voter_majority();
   void record_exclusion();
 
   // Elections and hand-overs, in node_supervisor.cc.
@@ -207,6 +209,8 @@ class NodeSupervisor {
   bool is_confirming_state_ = false;
   // Whether no primary has had a higher ballot than the stored one.
   Confirmation ballot_confirmation_;
+  // A majority of voters has reported to this leader. No replacement that the leader lacked at that
+  // time, and has not made itself, can have been decided.
   bool has_had_voter_majority_ = false;
   // By replica index: the last election has counted it as destroyed, and its winner has not served.
   std::bitset<kMaxReplicaCount> destroyed_indexes_;

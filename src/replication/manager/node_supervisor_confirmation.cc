@@ -12,6 +12,12 @@
 #include "manager/node_supervisor.h"
 
 namespace minitx {
+namespace {
+
+// Per node. An older withdrawn replacement takes effect if a replica still has it.
+constexpr size_t kMaxWithdrawnCount = 8;
+
+}  // namespace
 
 void NodeSupervisor::handle_membership_sync(size_t index, uint64_t version) {
   replicas_[index].synced_membership_version = version;
@@ -122,10 +128,40 @@ void NodeSupervisor::withdraw_expired_replacement(size_t index) {
   spdlog::warn(
       "a replacement that too few replicas have synced is withdrawn: node_id={} address={}",
       node_id_, get_config().replicas[index].address);
-  Membership& membership = keeper_.modify_state().membership;
+  ClusterState& state = keeper_.modify_state();
+  Membership& membership = state.membership;
+  std::vector<WithdrawnReplacement>& withdrawn =
+      state.ballots[node_id_].dropped_replacements.withdrawn;
+  if (withdrawn.size() == kMaxWithdrawnCount) withdrawn.erase(withdrawn.begin());
+  withdrawn.push_back({membership.nodes[node_id_].replicas[index].address,
+                       get_replacement(membership, node_id_, index).version});
   restore_replica(node_id_, index, replacement->old_membership, membership);
   ++membership.version;
   undecided_replacements_.erase(replacement);
+}
+
+void NodeSupervisor::record_voter_majority() {
+  const size_t voter_count = std::ranges::count_if(
+      replicas_, [](const ReplicaView& view) { return is_voter(view.report.status); });
+  if (!is_majority(voter_count, replicas_.size())) return;
+  has_had_voter_majority_ = true;
+  const ClusterState& state = keeper_.get_state();
+  const size_t count = get_former_managers(state.membership).size();
+  if (count <= state.ballots[node_id_].dropped_replacements.former_manager_count) return;
+  keeper_.modify_state().ballots[node_id_].dropped_replacements.former_manager_count = count;
+}
+
+bool NodeSupervisor::is_replacement_obsolete(const Membership& reported, uint32_t index,
+                                             std::string_view sender_address) const {
+  if (has_had_voter_majority_) return true;
+  const std::string& new_address = reported.nodes[node_id_].replicas[index].address;
+  // The state may have been reverted, and the new replica may have voted under later managers.
+  if (sender_address == new_address) return false;
+  const DroppedReplacements& dropped = keeper_.get_state().ballots[node_id_].dropped_replacements;
+  const WithdrawnReplacement replacement{new_address,
+                                         get_replacement(reported, node_id_, index).version};
+  return get_former_managers(reported).size() < dropped.former_manager_count ||
+         std::ranges::count(dropped.withdrawn, replacement) != 0;
 }
 
 void NodeSupervisor::record_exclusion() {

@@ -251,7 +251,8 @@ bool ReplicaDirectory::handle_message(SessionId id, const ReplicaState& replica_
   Status status = check_restored_backup(session.hello.cluster_id, backup_id, keeper_);
   if (status.ok()) status = adopt_entries(replica_state.failure_entries);
   if (status.ok()) record_restored_backup(session.hello.cluster_id, backup_id, keeper_, scheduler_);
-  if (status.ok()) status = adopt_decided_membership(replica_state.membership);
+  if (status.ok())
+    status = adopt_decided_membership(replica_state.membership, session.registration->address);
   if (status.ok()) {
     status = adopt_image_size(session.hello.node_id, session.registration->image_bytes, keeper_);
   }
@@ -264,7 +265,8 @@ bool ReplicaDirectory::handle_message(SessionId id, const ReplicaState& replica_
 
 // Drops the replacements that cannot have been decided, because the replica that they replace may
 // have the only current copy by now. Later managers may have decided one without this leader.
-Status ReplicaDirectory::adopt_decided_membership(Membership membership) {
+Status ReplicaDirectory::adopt_decided_membership(Membership membership,
+                                                  std::string_view sender_address) {
   const Membership& own = keeper_.get_state().membership;
   const ManagerList own_list = get_manager_list(own);
   const bool may_drop =
@@ -275,14 +277,14 @@ Status ReplicaDirectory::adopt_decided_membership(Membership membership) {
        may_drop && node_id < std::min(supervisors_.size(), membership.nodes.size()); ++node_id) {
     const std::vector<ReplicaConfig>& replicas = membership.nodes[node_id].replicas;
     // A node's only replica decides its move alone.
-    if (replicas.size() == 1 || replicas.size() != own.nodes[node_id].replicas.size() ||
-        !supervisors_[node_id].has_had_voter_majority()) {
+    if (replicas.size() == 1 || replicas.size() != own.nodes[node_id].replicas.size()) {
       continue;
     }
     for (uint32_t index = 0; index < replicas.size(); ++index) {
       const std::string& address = replicas[index].address;
       if (address == own.nodes[node_id].replicas[index].address ||
-          find_former_replica(own, node_id, address)) {
+          find_former_replica(own, node_id, address) ||
+          !supervisors_[node_id].is_replacement_obsolete(membership, index, sender_address)) {
         continue;
       }
       spdlog::warn(

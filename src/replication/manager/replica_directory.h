@@ -105,7 +105,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool handle_message(SessionId id, const FailureEntries& entries);
   bool handle_message(SessionId id, const ReplicaState& replica_state);
   Status adopt_entries(const FailureEntries& message);
-  Status adopt_decided_membership(Membership membership);
+  Status adopt_decided_membership(Membership membership, std::string_view sender_address = {});
   // Adopts the generations of `report`, and closes the sessions that they supersede, except `id`.
   void close_superseded_sessions(SessionId id, const Report& report);
   bool is_superseded(const Session& session, size_t replica_index) const;

@@ -120,8 +120,7 @@ TEST_F(SingleConfigurationTest, RestartedManagerEvictsNoCurrentCopy) {
   for (TestMachine* machine : {&manager, &get_replica(0)}) start_machine(*machine);
   world_.run_for(10s);
   ASSERT_TRUE(manager.manager->is_leader());
-  EXPECT_KNOWN_BUG("GX8",
-                   EXPECT_EQ(get_node_status().config.replicas[2].address, get_replica(2).address));
+  EXPECT_EQ(get_node_status().config.replicas[2].address, get_replica(2).address);
 }
 
 TEST_F(SingleConfigurationTest, ManagerLeadsAfterAMoveThatOneOfTwoReplicasHasStored) {
@@ -154,7 +153,18 @@ TEST_F(SingleConfigurationTest, WithdrawnReplacementStaysWithdrawnAfterARestart)
   world_.get_network().heal_partitions();
   for (TestMachine& machine : machines_) start_machine(machine);
   world_.run_for(10s);
-  EXPECT_KNOWN_BUG("QY3", EXPECT_TRUE(has_old_replica()));
+  ASSERT_TRUE(has_old_replica());
+  EXPECT_EQ(read_counter(), 1);
+
+  // The same command, once it has succeeded, survives a revert of the manager to the withdrawal.
+  wait_until_healthy();
+  const SimulatedDisk::Snapshot old_disk = get_manager().disk.take_snapshot();
+  ASSERT_EQ(replace_last_replica().message(), "");
+  for (TestMachine& machine : machines_) machine.kill();
+  restart_on_snapshot(get_manager(), old_disk);
+  start_machine(get_replica(1));
+  world_.run_for(10s);
+  EXPECT_EQ(get_node_status().config.replicas[2].address, "spare:1");
 }
 
 TEST_F(SingleConfigurationTest, UndecidedReplacementIsWithdrawnIfTheOldReplicaRuns) {
