@@ -31,7 +31,7 @@ void FollowerDelegate::handle_data(ByteView data) {
   bool has_message = false;
   scanner_.scan_messages(data, [&](ByteView message) {
     has_message = true;
-    may_hold = grant_ && handle_primary_message(message) && may_hold;
+    may_hold = handle_primary_message(message) && may_hold;
   });
   if (!may_hold || !has_message) {
     if (!held_data_.empty() || (grant_ && reported_position_ != writer_->get_synced_position())) {
@@ -55,9 +55,12 @@ void FollowerDelegate::forward_held_data() {
 
 bool FollowerDelegate::handle_primary_message(ByteView message) {
   const std::optional<Append> append = decode_message<Append>(message);
+  // The follower closes the connection of a reverted primary, but may be slower than a receipt.
+  if ((append && !revert_detector_.check_append(*append)) || !grant_) return false;
   if (append && append->kind == AppendKind::kHeartbeat) return false;
   if (append && append->kind == AppendKind::kReadRound) {
     grant_->receipt.read_round = append->read_round;
+    grant_->receipt.round_lsn = append->sent_lsn;
     grant_->is_receipt_due = true;
     writer_->schedule_progress();
     return true;

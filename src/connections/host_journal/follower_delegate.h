@@ -77,6 +77,7 @@ class FollowerDelegate final : public StreamDelegate, private JournalWriter::Mem
   Port& port_;
   const std::string host_;
   MessageScanner scanner_;
+  RevertDetector revert_detector_;
   JournalWriter* writer_ = nullptr;
   NodeId node_id_ = 0;
   uint64_t requested_grant_id_ = 0;

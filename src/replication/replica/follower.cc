@@ -190,7 +190,8 @@ bool Follower::handle_message(const DiscardOldData&) {
 }
 
 bool Follower::handle_message(const Append& append) {
-  if (session_.phase == Phase::kAwaitingLead) return false;
+  if (session_.phase == Phase::kAwaitingLead || !session_.revert_detector.check_append(append))
+    return false;
   primary_detector_.set_extra_timeout(std::clamp(append.extra_timeout, {}, kMaxExtraTimeout));
   session_.round_trip_time = append.round_trip_time;
   session_.read_round = append.read_round;

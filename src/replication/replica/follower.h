@@ -84,6 +84,7 @@ class Follower {
     TimePoint send_time = TimePoint::min();
     TimePoint arrival_time;
     uint64_t received_count = 0;
+    RevertDetector revert_detector;
     uint64_t read_round = 0;
     Duration round_trip_time{};
     Lsn acknowledged_submitted_lsn = 0;

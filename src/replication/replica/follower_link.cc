@@ -269,7 +269,7 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
 
 // A receipt is no answer of the follower: it neither opens the window nor keeps the connection.
 void FollowerLink::handle_receipt(const JournalReceipt& receipt) {
-  if (receipt.synced_lsn > session_.sent_lsn) return reconnect();
+  if (std::max(receipt.synced_lsn, receipt.round_lsn) > session_.sent_lsn) return reconnect();
   // The follower has died, or has lost this primary since its last answer. A seal also changes the
   // tag, so a test that disables the seal must disable this check too.
   if (receipt.ballot_tag !=
@@ -408,7 +408,8 @@ void FollowerLink::send_append(AppendKind kind, ByteView data, LogDigest previou
                 .persisted_lsn = context_.copy.get_persisted_lsn(),
                 .retained_lsn = context_.observer.get_retained_lsn(),
                 .requests_hand_over = context_.requests_hand_over,
-                .previous_digest = previous_digest};
+                .previous_digest = previous_digest,
+                .sent_lsn = kind == AppendKind::kReadRound ? session_.sent_lsn : 0};
   if (append.awaits_submission && kind != AppendKind::kReadRound)
     session_.awaited_lsn = session_.sent_lsn;
   session_.sent_persisted_lsn = append.persisted_lsn;
@@ -417,6 +418,7 @@ void FollowerLink::send_append(AppendKind kind, ByteView data, LogDigest previou
     append.data = data.substr(0, context_.options.max_fragment_bytes);
     data.remove_prefix(append.data.size());
     append.kind = data.empty() ? kind : AppendKind::kFragment;
+    append.sequence_number = ++session_.append_count;
     channel_.send(append);
     kind = AppendKind::kLastFragment;
     ++context_.sent_append_count;

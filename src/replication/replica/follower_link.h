@@ -112,6 +112,7 @@ class FollowerLink {
     uint32_t skipped_heartbeat_count = 0;   // Since the last Append that the follower answers.
     // Of the last Append.
     uint64_t sent_received_count = 0;
+    uint64_t append_count = 0;
     Lsn sent_persisted_lsn = 0;
     Lsn sent_retained_lsn = 0;
     Lsn rejoin_lsn = 0;

@@ -99,7 +99,9 @@ struct JournalReceipt {
   // What the follower published after that sync and that arrival. The receipt counts only if this
   // is the tag that the primary knows, as for a read that a client's proxy confirms.
   BallotTag ballot_tag = 0;
-  MINITX_FIELDS(synced_lsn, read_round, ballot_tag)
+  // The Append::sent_lsn of `read_round`. The primary may have been reverted since it sent that.
+  Lsn round_lsn = 0;
+  MINITX_FIELDS(synced_lsn, read_round, ballot_tag, round_lsn)
 };
 
 }  // namespace minitx

@@ -100,10 +100,29 @@ struct Append {
   bool requests_hand_over = false;  // See Report.
   // Of a batch: the digest of the record before it.
   LogDigest previous_digest = 0;
+  // Of a read round: the last record that the primary has sent on this connection.
+  Lsn sent_lsn = 0;
+  // Grows with each Append of the connection. Only a primary with reverted memory repeats one.
+  uint64_t sequence_number = 0;
   ByteView data;
   MINITX_COMPACT_FIELDS(kind, awaits_receipt, awaits_submission, send_time, extra_timeout,
                         received_count, read_round, round_trip_time, persisted_lsn, retained_lsn,
-                        requests_hand_over, previous_digest, data)
+                        requests_hand_over, previous_digest, sent_lsn, sequence_number, data)
+};
+
+// Detects, on one connection, a primary that has forgotten an Append.
+class RevertDetector {
+ public:
+  // Returns false from the first Append on that repeats a sequence number.
+  bool check_append(const Append& append) {
+    has_repetition_ |= last_number_ != 0 && append.sequence_number <= last_number_;
+    last_number_ = append.sequence_number;
+    return !has_repetition_;
+  }
+
+ private:
+  uint64_t last_number_ = 0;
+  bool has_repetition_ = false;
 };
 
 struct AppendReply {

@@ -130,6 +130,24 @@ TEST_F(FollowerDelegateTest, BatchOfAnEarlyResultIsNotHeldWhileSyncsAreSlow) {
   EXPECT_FALSE(send_batch(3, 1us));
 }
 
+TEST_F(FollowerDelegateTest, ReadRoundOfARevertedPrimaryGetsNoReceipt) {
+  ScriptedStream& stream = add_follower(0);
+  const auto send_round = [&](uint64_t round, uint64_t sequence_number) {
+    stream.send_append({.kind = AppendKind::kReadRound,
+                        .read_round = round,
+                        .sent_lsn = get_lsn(1),
+                        .sequence_number = sequence_number});
+    world_.run_for(1ms);
+  };
+  send_round(1, 5);
+  ASSERT_EQ(stream.receipt.read_round, 1);
+  EXPECT_EQ(stream.receipt.round_lsn, get_lsn(1));
+  // The follower alone acknowledges this batch, and the primary then forgets it.
+  stream.send_append({.kind = AppendKind::kFragment, .sequence_number = 6, .data = "batch"});
+  for (const uint64_t round : {2, 3}) send_round(round, round + 4);
+  EXPECT_EQ(stream.receipt.read_round, 1);
+}
+
 TEST_F(FollowerDelegateTest, SplitMessageGetsAReceipt) {
   ScriptedStream& stream = add_follower(0);
   const Bytes message = encode_append({.kind = AppendKind::kBatch, .data = create_batch(2)});
