@@ -49,12 +49,13 @@ enum class SafetyRule : uint8_t {
   kStoredInclusion,    // An excluded replica counts only once the managers have stored its return.
   kIndependentManagers,  // No election relies on an exclusion that reverted disks could restore.
   kWitnessReconnection,  // The poll of the clients starts once they have had the time to reconnect.
-  kSyncedReplacement,    // A new replica follows only once the remaining ones have synced its
-                         // address.
-  kDroppedReplacement,   // A replacement that a majority of voters has lacked takes no effect.
-  kListedReplicas,       // A restart waits for a replica that only cluster.toml lists.
-  kUnreplacedManagers,   // Managers that may have been replaced confirm no ballot.
-  kReplicaGenerations,   // Of the processes at one address, only the latest counts.
+  kParallelWitnessLinks,  // A client without contact to the leader tries all hosts at once.
+  kSyncedReplacement,     // A new replica follows only once the remaining ones have synced its
+                          // address.
+  kDroppedReplacement,    // A replacement that a majority of voters has lacked takes no effect.
+  kListedReplicas,        // A restart waits for a replica that only cluster.toml lists.
+  kUnreplacedManagers,    // Managers that may have been replaced confirm no ballot.
+  kReplicaGenerations,    // Of the processes at one address, only the latest counts.
   kDirectoryGenerations,  // Another directory counts only once the replicas have stored that.
   kManagerGenerations,    // The same for the directories of the built-in managers.
   kFinishedMove,          // No replica is promoted between the swap and the end of a move.

@@ -33,9 +33,10 @@ void ClientPoller::extend_reconnection_period() {
 }
 
 void ClientPoller::poll_node(NodeId node_id, TimePoint attach_time, std::function<void()> on_done) {
-  const Duration delay = is_rule_enabled(SafetyRule::kWitnessReconnection)
-                             ? options_.witness_attempt_timeout + options_.client_reconnect_timeout
-                             : Duration::zero();
+  const Duration delay =
+      is_rule_enabled(SafetyRule::kWitnessReconnection)
+          ? attempt_count_ * options_.witness_attempt_timeout + options_.client_reconnect_timeout
+          : Duration::zero();
   requests_[node_id] = {.min_start_time = attach_time + delay, .on_done = std::move(on_done)};
   if (!is_polling_) timer_.defer([this] { start_poll(); });
 }

@@ -27,6 +27,8 @@ class ClientPoller {
   void remove_peer(PeerId peer_id) { poll_.remove_peer(peer_id); }
   void record_reply(PeerId peer_id, const ProofReply& reply);
 
+  // Sets how many attempts a client may need, by count_witness_attempts.
+  void set_attempt_count(size_t count) { attempt_count_ = static_cast<int64_t>(count); }
   // Clients may have had no server to connect to until now. No poll starts while they reconnect.
   void start_reconnection_period();
   // A client has subscribed again, so others may be in the accept queue.
@@ -34,7 +36,7 @@ class ClientPoller {
 
   // Runs `on_done`, in a later event, after a poll that has started after this call. A client may
   // reach only the replica that has registered at `attach_time`, so the poll also starts only once
-  // every client has had the time to notice a dead connection and to complete one attempt.
+  // every client has had the time to notice a dead connection and to try every host.
   void poll_node(NodeId node_id, TimePoint attach_time, std::function<void()> on_done);
   // Resets the node's state to PollState::kNotRequested.
   void forget_node(NodeId node_id) { requests_.erase(node_id); }
@@ -60,6 +62,7 @@ class ClientPoller {
   const ManagerOptions& options_;
   Scheduler& scheduler_;
   ProofPoll poll_;
+  int64_t attempt_count_ = 1;
   std::map<NodeId, Request> requests_;
   TimePoint reconnection_start_time_;
   TimePoint reconnection_end_time_ = TimePoint::min();

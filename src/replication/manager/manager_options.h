@@ -27,7 +27,8 @@ struct ManagerOptions {
   Duration client_reply_timeout = 500ms;
   Duration max_client_wait = 5s;
   // The poll also waits this long and client_reconnect_timeout after the node's last replica has
-  // registered. A client notices a dead connection, or completes an attempt, within this time.
+  // registered. A client notices a dead connection, or completes an attempt, within this time. With
+  // more than kMaxWitnessGroupCount hosts, the poll waits for as many attempts as a client needs.
   Duration witness_attempt_timeout = kMaxWitnessAttemptTime;
   // A restarted node waits for absent servers that may know that its disks are old. After this
   // time, which covers a restart of that server, its status asks for an operator.

@@ -29,7 +29,7 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
       return true;
     }
     if (decode_message<WitnessHeartbeat>(message)) {
-      subscriber->channel->send(WitnessHeartbeat{});
+      subscriber->channel->send(WitnessHeartbeat{.reaches_leader = true});
       return true;
     }
     const auto probe = decode_message<SubscriptionProbe>(message);

@@ -40,6 +40,7 @@ void WitnessRegistry::add_node(NodeId node_id, bool is_inherited) {
 
 void WitnessRegistry::update_nodes() {
   const Membership& membership = keeper_.get_stored_state().membership;
+  client_poller_.set_attempt_count(count_witness_attempts(membership));
   // cluster.toml also lists the planned nodes, which have not served.
   if (nodes_.size() <= membership.nodes.size() + membership.planned_nodes.size()) {
     nodes_.resize(is_inherited_.size());

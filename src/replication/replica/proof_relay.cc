@@ -51,10 +51,8 @@ void ProofRelay::handle_request(const ProofRequest& request) {
   });
 }
 
-// Another replica may reach the leader, so an unregistered one keeps a client for one interval.
-bool ProofRelay::handle_message(Client& client, const WitnessHeartbeat& heartbeat) {
-  if (std::exchange(client.has_sent_heartbeat, true) && !manager_.is_registered()) return false;
-  client.channel->send(heartbeat);
+bool ProofRelay::handle_message(Client& client, const WitnessHeartbeat& /*heartbeat*/) {
+  client.channel->send(WitnessHeartbeat{.reaches_leader = manager_.is_registered()});
   return true;
 }
 

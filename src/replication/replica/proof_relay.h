@@ -25,7 +25,6 @@ class ProofRelay {
     std::optional<MessageChannel> channel;
     ProofPoll::PeerId peer_id = 0;
     FailureLogSummary failure_log;
-    bool has_sent_heartbeat = false;
   };
 
   void send_missing_entries(Client& client);

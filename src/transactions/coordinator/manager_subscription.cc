@@ -56,7 +56,7 @@ void ManagerSubscription::handle_manager_answer() {
   channel_.record_answer();
   channel_.reset_failures();
   inquiry_.cancel_inquiry();
-  witness_link_.stop();
+  witness_link_.record_manager_answer();
   schedule_heartbeat();
   min_inquiry_time_ = TimePoint::min();
   reload_timer_.cancel();
@@ -119,7 +119,7 @@ Status ManagerSubscription::handle_message(ByteView message) {
     return {};
   }
   if (decode_message<WitnessHeartbeat>(message)) {
-    witness_link_.stop();
+    witness_link_.record_manager_answer();
     schedule_heartbeat();
     return {};
   }

@@ -8,7 +8,7 @@
 #include "coordinator/replica_inquiry.h"
 #include "protocol/data_loss.h"
 #include "protocol/leader_watcher.h"
-#include "protocol/witness_link.h"
+#include "protocol/witness_link_set.h"
 
 namespace minitx {
 
@@ -17,7 +17,7 @@ using ClusterFileLoader = std::function<StatusOr<ClusterConfig>()>;
 
 // Tries the managers in turn, with backoff, until one answers. Commits never wait for it.
 // Meanwhile it asks the replicas for the membership, and for the addresses of moved managers, and
-// keeps a WitnessLink.
+// keeps a WitnessLinkSet.
 class ManagerSubscription final : private ReconnectingChannel::Owner,
                                   private ReplicaInquiry::Observer {
  public:
@@ -95,7 +95,7 @@ class ManagerSubscription final : private ReconnectingChannel::Owner,
   std::set<std::string> refusing_hosts_;
   LeaderWatcher watcher_;
   ReplicaInquiry inquiry_;
-  WitnessLink witness_link_;
+  WitnessLinkSet witness_link_;
   // Sends the next WitnessHeartbeat, or awaits its answer.
   Timer heartbeat_timer_{scheduler_};
   // Until this time, a failure of the subscription starts no inquiry.

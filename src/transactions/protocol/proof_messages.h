@@ -29,7 +29,9 @@ struct ProofReply {
 // The server returns it, so that an idle client notices a connection on which no poll would arrive.
 struct WitnessHeartbeat {
   static constexpr MessageType kType = 14;
-  MINITX_FIELDS()
+  // Only in the answer: the server is the leading manager, or is registered with it.
+  bool reaches_leader = false;
+  MINITX_FIELDS(reaches_leader)
 };
 
 // Below kMaxWitnessAttemptTime, for which a restart waits before its poll.

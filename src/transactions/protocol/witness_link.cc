@@ -12,6 +12,8 @@ constexpr Duration kInitialBackoff = 2ms;
 constexpr Duration kMaxBackoff = 250ms;
 constexpr Duration kInitialAnswerTimeout = 250ms;
 constexpr Duration kMaxAnswerTimeout = kMaxWitnessAttemptTime - kMaxBackoff;
+// A group of one host has little to gain from another replica, and each attempt is a handshake.
+constexpr Duration kSingleHostHoldTime = 30s;
 
 }  // namespace
 
@@ -38,7 +40,7 @@ void WitnessLink::start() {
   // A process without a failure entry has seen no node serve.
   if (timer_.is_pending() || membership_.nodes.empty() || failure_log_.get_epoch() == 0) return;
   failure_count_ = timeout_count_ = 0;
-  timer_.start_after(kMaxBackoff, [this] {
+  timer_.start_after(group_ ? Duration::zero() : kMaxBackoff, [this] {
     replica_cursor_ = static_cast<uint32_t>(scheduler_.generate_random());
     is_standby_attempt_ = true;  // The first attempt goes to a replica.
     open_connection();
@@ -62,16 +64,21 @@ void WitnessLink::send_claim(const DataLossClaim& claim) {
 
 void WitnessLink::open_connection() {
   is_standby_attempt_ = !is_standby_attempt_ && !standby_address_.empty();
-  const SelectedReplica server = is_standby_attempt_
-                                     ? SelectedReplica{.address = standby_address_}
-                                     : select_replica(membership_, ++replica_cursor_);
+  const SelectedReplica server = is_standby_attempt_ ? SelectedReplica{.address = standby_address_}
+                                 : group_            ? group_->select_replica(++replica_cursor_)
+                                          : select_replica(membership_, ++replica_cursor_);
+  attempt_time_ = scheduler_.get_time();
+  leaderless_deadline_ = attempt_time_ + (group_ && group_->hosts.size() == 1 ? kSingleHostHoldTime
+                                                                              : kMaxAnswerTimeout);
   if (server.address == own_address_) return try_next_server();
   channel_.connect(network_, server.address);
   channel_.send(Hello{.cluster_id = cluster_id_,
                       .purpose = ConnectionPurpose::kWitness,
                       .node_id = server.node_id,
                       .failure_log = failure_log_.create_summary()});
-  send_heartbeat(double_duration(kInitialAnswerTimeout, timeout_count_, kMaxAnswerTimeout));
+  send_heartbeat(group_
+                     ? kMaxAnswerTimeout
+                     : double_duration(kInitialAnswerTimeout, timeout_count_, kMaxAnswerTimeout));
 }
 
 void WitnessLink::send_heartbeat(Duration timeout) {
@@ -83,11 +90,16 @@ void WitnessLink::send_heartbeat(Duration timeout) {
   });
 }
 
-bool WitnessLink::handle_message(const WitnessHeartbeat& /*heartbeat*/) {
+bool WitnessLink::handle_message(const WitnessHeartbeat& heartbeat) {
+  // Another replica may reach the leader.
+  if (!heartbeat.reaches_leader && has_answer_ && scheduler_.get_time() >= leaderless_deadline_) {
+    return false;
+  }
+  if (heartbeat.reaches_leader && on_leader_contact_) on_leader_contact_();
   failure_count_ = timeout_count_ = 0;
   // This replica may be the only reachable server, and its restart waits for only one attempt. It
   // therefore gets every other attempt, like a standby.
-  if (!is_standby_attempt_ && standby_address_.empty()) {
+  if (!group_ && !is_standby_attempt_ && standby_address_.empty()) {
     standby_address_ = select_replica(membership_, replica_cursor_).address;
   }
   timer_.start_after(kWitnessHeartbeatInterval, [this] { send_heartbeat(kMaxAnswerTimeout); });
@@ -110,6 +122,12 @@ bool WitnessLink::handle_message(const ProofRequest& request) {
 
 void WitnessLink::try_next_server() {
   close_connection();
+  if (group_) {
+    // While the servers refuse it, a small group tries each of them once per kMaxAnswerTimeout.
+    const auto server_count = std::ssize(group_->hosts) * std::ssize(group_->hosts.front());
+    const Duration interval = std::max(kMaxAnswerTimeout / server_count, kMaxBackoff);
+    return timer_.start_at(attempt_time_ + interval, [this] { open_connection(); });
+  }
   timer_.start_after(draw_backoff(scheduler_, kInitialBackoff, failure_count_++, kMaxBackoff),
                      [this] { open_connection(); });
 }

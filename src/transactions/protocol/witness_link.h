@@ -3,10 +3,13 @@
 // stays a witness of reverted disks (S14).
 #pragma once
 
+#include <optional>
+
 #include "env/scheduler.h"
 #include "protocol/cluster_observer.h"
 #include "protocol/message_channel.h"
 #include "protocol/proof_messages.h"
+#include "protocol/witness_groups.h"
 
 namespace minitx {
 
@@ -27,6 +30,12 @@ class WitnessLink {
   WitnessLink(ClusterId cluster_id, const Membership& membership, const FailureLog& failure_log,
               Scheduler& scheduler, Network& network, Observer& observer,
               std::string own_address = {});
+
+  // Makes the link try only the replicas of `group`, at a lower rate. Call it before start.
+  void restrict_to_group(WitnessGroup group) { group_ = std::move(group); }
+  // `callback` runs at each heartbeat of a server that reaches the leader. It must not destroy or
+  // stop the link.
+  void set_contact_callback(Task callback) { on_leader_contact_ = std::move(callback); }
 
   // Tries the replicas in turn until stop. Does nothing if the link has been started.
   void start();
@@ -53,7 +62,12 @@ class WitnessLink {
   Network& network_;
   Observer& observer_;
   const std::string own_address_;
+  std::optional<WitnessGroup> group_;
+  Task on_leader_contact_;
   std::string standby_address_;
+  TimePoint attempt_time_;
+  // Until this time the link stays with a server that does not reach the leader.
+  TimePoint leaderless_deadline_;
   MessageChannel channel_;
   bool is_standby_attempt_ = false;
   bool has_answer_ = false;

@@ -144,9 +144,8 @@ SAFETY_RULE_TEST_F(ClientWitnessTest, RestartWaitsForTheAttemptOfAWitnessLink,
 class SilentServersTest : public ClientWitnessTest {
  protected:
   // Returns the disk of node 0 from before an update.
-  SimulatedDisk::Snapshot update_beside_silent_servers() {
-    constexpr NodeId kNodeCount = 8;
-    start_cluster(1, kNodeCount);
+  SimulatedDisk::Snapshot update_beside_silent_servers(NodeId node_count = 8) {
+    if (machines_.empty()) start_cluster(1, node_count);
     read_counter();
     for (const TestMachine& machine : machines_) {
       if (machine.node_id == 0) continue;
@@ -172,8 +171,54 @@ TEST_F(SilentServersTest, ClientReturnsBeforeThePollAfterAPowerLoss) {
   get_replica(0).lose_power();
   world_.run_for(6s);
   restart_on_snapshot(get_replica(0), old_disk);
-  const bool has_read_old_bytes = can_new_client_read();
-  EXPECT_KNOWN_BUG("WIT7", EXPECT_FALSE(has_read_old_bytes));
+  EXPECT_FALSE(can_new_client_read());
+}
+
+// Each connection of the client tries three hosts in turn.
+SAFETY_RULE_TEST_F(SilentServersTest, ClientBehindManySilentHostsIsAsked,
+                   SafetyRule::kParallelWitnessLinks) {
+  const SimulatedDisk::Snapshot old_disk = update_beside_silent_servers(3 * kMaxWitnessGroupCount);
+  for (int count = 0; count < 3; ++count) {
+    get_replica(0).lose_power();
+    world_.run_for(6s + count * 2s);
+    restart_on_snapshot(get_replica(0), old_disk);
+    // Only the client knows of the update, also after a former restart.
+    restart_on_snapshot(get_manager(), {});
+    world_.run_for(15s);
+    ASSERT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
+  }
+}
+
+// All replicas share one host name, and so one connection of the client.
+class SharedHostTest : public SilentServersTest {
+ public:
+  bool serves_old_bytes(Duration outage) {
+    add_machine(config_.managers[0].address, std::nullopt);
+    for (NodeId node_id = 0; node_id <= kMaxUngroupedReplicaCount; ++node_id) {
+      TestMachine& machine = add_machine(fmt::format("shared:{}", node_id + 1), node_id);
+      config_.nodes.push_back({kNodeBytes, {{machine.address}}});
+      format_directory(machine, config_.cluster_id);
+    }
+    for (TestMachine& machine : machines_) start_machine(machine);
+    replace_client();
+    wait_until_healthy();
+    const SimulatedDisk::Snapshot old_disk = update_beside_silent_servers();
+    get_replica(0).lose_power();
+    world_.run_for(outage);
+    restart_on_snapshot(get_replica(0), old_disk);
+    return can_new_client_read();
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+TEST(ClientWitnessKnownBugTest, ClientReachesTheOnlyAnsweringReplicaOfAHost) {
+  bool has_served_old_bytes = false;
+  for (const Duration outage : {6s, 16s, 26s}) {
+    has_served_old_bytes |= SharedHostTest().serves_old_bytes(outage);
+  }
+  EXPECT_KNOWN_BUG("WIT7", EXPECT_FALSE(has_served_old_bytes));
 }
 
 // The parameters are the milliseconds for which the client is idle, and the servers have no power.
