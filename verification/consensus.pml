@@ -10,7 +10,8 @@
  *
  * MOVE lets manager 3 replace manager 1, whose process may run on. LOST_DISK empties the disk at the
  * first restart, and allows only elections by voters or by all managers, unless ANY_MAJORITY is
- * defined. Each NO_* macro removes one rule, and must make an assertion fail.
+ * defined. With REBUILD, manager 3 starts on an empty disk at the address of manager 1, whose process
+ * may run on and be admitted again. Each NO_* macro removes one rule, and must make an assertion fail.
  */
 
 #ifndef MAX_TERM
@@ -22,7 +23,7 @@
 #ifndef LOST_DISK
 #define ANY_MAJORITY
 #endif
-#ifdef MOVE
+#if defined(MOVE) || defined(REBUILD)
 #define MANAGER_COUNT 4
 #else
 #define MANAGER_COUNT 3
@@ -31,6 +32,8 @@
 /* A state is a set of these changes. Within a term, a later state is a larger number. */
 #define DATA_CHANGE 1
 #define LIST_CHANGE 2
+/* These give their shared address a new generation, first for manager 3 and then for manager 1. */
+#define ADMISSION(index) ((index) == 3 -> 4 : 8)
 
 typedef Copy {
   byte promised_term;
@@ -52,6 +55,8 @@ byte admitted_mask[MANAGER_COUNT];
 byte acknowledged_mask[MANAGER_COUNT];
 /* What was committed when the leader's present commit began. */
 byte required_changes[MANAGER_COUNT];
+/* Only with REBUILD: the leader has committed its present state. */
+bool has_committed_state[MANAGER_COUNT];
 
 byte used_term_mask;
 byte committed_changes;
@@ -60,11 +65,30 @@ byte restart_count;
 
 #define BIT(index) (1 << (index))
 #define COUNT(mask) (((mask) & 1) + ((mask) >> 1 & 1) + ((mask) >> 2 & 1) + ((mask) >> 3 & 1))
-#define POSITION(copy) (4 * copy.term + copy.changes)
+#define POSITION(copy) (16 * copy.term + copy.changes)
+#ifdef REBUILD
+#define IS_STARTED(index) (index != 3 || memory[index].term != 0)
+#define IS_PEER(peer, self) (peer == self || peer % 2 == 0 || self % 2 == 0)
+#else
 /* The new manager starts only after another one uses the new list. */
 #define IS_STARTED(index) (index != 3 || memory[index].has_new_list)
 #define IS_PEER(peer, self) \
   (IS_STARTED(peer) && memory[peer].has_new_list == memory[self].has_new_list)
+#endif
+#define GENERATION(index) (memory[index].changes >> 2)
+#if defined(REBUILD) && !defined(NO_MANAGER_GENERATIONS)
+#define IS_CURRENT(peer, self) \
+  (peer % 2 == 0 || (IS_STARTED(peer) && GENERATION(peer) == GENERATION(self)))
+#else
+#define IS_CURRENT(peer, self) true
+#endif
+#ifdef NO_STORED_GENERATION
+#define IS_ADMISSION_STORED(self) true
+#else
+#define IS_ADMISSION_STORED(self) has_committed_state[self]
+#endif
+#define IS_ADMITTED(peer, self) \
+  (IS_CURRENT(peer, self) || (GENERATION(self) == (peer == 3 -> 1 : 3) && IS_ADMISSION_STORED(self)))
 #define HAS_PROMISED(peer, self) \
   (IS_PEER(peer, self) && memory[peer].promised_term == memory[self].promised_term)
 #define IS_CHANGING_LIST(self) ((memory[self].changes & LIST_CHANGE) && !memory[self].has_new_list)
@@ -119,6 +143,7 @@ inline end_term(index) {
   restarted_mask[index] = 0;
   admitted_mask[index] = 0;
   acknowledged_mask[index] = 0;
+  has_committed_state[index] = false;
   required_changes[index] = 0
 }
 
@@ -134,6 +159,7 @@ inline start_commit(change) {
   memory[_pid].changes = memory[_pid].changes | change;
   proposed_changes = proposed_changes | change;
   acknowledged_mask[_pid] = 0;
+  has_committed_state[_pid] = false;
   required_changes[_pid] = committed_changes
 }
 
@@ -158,7 +184,7 @@ inline exchange_message(peer) {
        memory[peer].promised_term = memory[_pid].promised_term
      }
   :: d_step {
-       is_candidate[_pid] && HAS_PROMISED(peer, _pid) && IS_VOTE_STORED(peer) &&
+       is_candidate[_pid] && HAS_PROMISED(peer, _pid) && IS_VOTE_STORED(peer) && IS_CURRENT(peer, _pid) &&
            !(restarted_mask[_pid] & BIT(peer));
        vote_mask[_pid] = vote_mask[_pid] | BIT(peer);
 #ifdef LOST_DISK
@@ -177,7 +203,7 @@ inline exchange_message(peer) {
        fi
      }
   :: d_step {
-       is_leader[_pid] && peer != _pid && IS_PEER(peer, _pid) &&
+       is_leader[_pid] && peer != _pid && IS_PEER(peer, _pid) && IS_ADMITTED(peer, _pid) &&
 #ifdef LOST_DISK
            ((admitted_mask[_pid] & BIT(peer)) || IS_TERM_CONFIRMED(_pid)) &&
 #endif
@@ -196,6 +222,9 @@ inline exchange_message(peer) {
        :: COUNT(acknowledged_mask[_pid]) >= 2 ->
           assert((required_changes[_pid] & ~memory[_pid].changes) == 0);
           committed_changes = committed_changes | memory[_pid].changes;
+#ifdef REBUILD
+          has_committed_state[_pid] = true;
+#endif
           acknowledged_mask[_pid] = 0;
           required_changes[_pid] = committed_changes;
           if
@@ -223,6 +252,13 @@ end:
   :: exchange_message(0)
   :: exchange_message(1)
   :: exchange_message(2)
+#ifdef REBUILD
+  :: exchange_message(3)
+  :: d_step { is_leader[_pid] && _pid % 2 == 0 && !(proposed_changes & ADMISSION(3));
+              start_commit(ADMISSION(3)) }
+  :: d_step { is_leader[_pid] && _pid % 2 == 0 && GENERATION(_pid) == 1 && !(proposed_changes & ADMISSION(1));
+              start_commit(ADMISSION(1)) }
+#endif
 #ifdef MOVE
   :: exchange_message(3)
   :: d_step { is_leader[_pid] && _pid != 1 && !(proposed_changes & LIST_CHANGE);

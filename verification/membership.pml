@@ -8,7 +8,9 @@
  * an arbitrary set of processes, and the others are absent. No witness takes part.
  *
  * Faults: MAX_RESTARTS restarts of replicas, of which MAX_REVERTS also revert the disk to its first
- * state, and MAX_LOSSES restarts of a manager on an empty or reverted disk.
+ * state, and MAX_LOSSES restarts of a manager on an empty or reverted disk. With MANAGER_RESTART, a
+ * manager may also restart on its own disk at any time, and with REVERT_AFTER_MOVE, a reverted disk
+ * is from after the move.
  *
  * Safety: a primary commits only if its log has every acknowledged record. Each NO_* macro removes
  * one rule, and must make an assertion fail.
@@ -56,6 +58,8 @@ typedef Manager {
   bit is_running;
   bit knows_successor;
   bit has_exclusion;
+  bit has_withdrawn_replacement;
+  bit has_outlived_former_manager; /* It has had a majority of voters, if it is manager 1. */
   /* In memory. */
   bit is_exclusion_unreverted;
   bit is_ballot_confirmed;
@@ -93,6 +97,16 @@ hidden byte contact_set, i, member_set, voter_set, best_id, knows, has_quorum;
   (has_quorum || (RELIES_ON_EXCLUSION && (voter_set & 3)) || id == managers[1].is_running)
 #endif
 
+/* Whether the manager's stored state shows that the replacement of process `id` is undecided. */
+#ifdef NO_FORMER_LIST_FOR_DROP
+#define HAS_FORMER_LIST(process_id) true
+#else
+#define HAS_FORMER_LIST(process_id) (replicas[process_id].manager_id == 0)
+#endif
+#define IS_OBSOLETE(process_id) \
+  (process_id != NEW && \
+   (manager.has_withdrawn_replacement || (manager.has_outlived_former_manager && HAS_FORMER_LIST(process_id))))
+
 #ifdef NO_SYNCED_REPLACEMENT
 #define IS_PREDECESSOR_FENCED true
 #else
@@ -129,7 +143,7 @@ inline exchange_state() {
   for (i : 0 .. NEW) {
     if
     :: CONTAINS(contact_set, i) ->
-       knows = knows || replicas[i].knows_successor;
+       knows = knows || (replicas[i].knows_successor && !IS_OBSOLETE(i));
        manager.ballot = (replicas[i].ballot > manager.ballot -> replicas[i].ballot : manager.ballot)
     :: else
     fi
@@ -163,6 +177,10 @@ inline exchange_state() {
   has_quorum = COUNT(voter_set) >= 2 || COUNT(member_set) == 3;
   manager.is_ballot_confirmed = manager.is_ballot_confirmed || has_quorum;
   manager.has_had_voter_majority = manager.has_had_voter_majority || COUNT(voter_set) >= 2;
+#ifdef MANAGER_RESTART
+  manager.has_outlived_former_manager =
+      manager.has_outlived_former_manager || (id == 1 && manager.has_had_voter_majority);
+#endif
   manager.has_undecided_replacement = manager.has_undecided_replacement && (member_set & 3) != 3
 }
 
@@ -307,6 +325,13 @@ inline report_exclusion(set) {
   fi
 }
 
+inline forget_memory() {
+  manager.is_exclusion_unreverted = false;
+  manager.is_ballot_confirmed = false;
+  manager.has_had_voter_majority = false;
+  manager.has_undecided_replacement = false
+}
+
 proctype run_replica(byte id) {
 end:
   do
@@ -378,8 +403,14 @@ end:
        manager.has_undecided_replacement ->
 #endif
        manager.knows_successor = false;
+#ifdef MANAGER_RESTART
+       manager.has_withdrawn_replacement = true;
+#endif
        manager.has_undecided_replacement = false
      }
+#endif
+#ifdef MANAGER_RESTART
+  :: d_step { manager.is_running -> forget_memory() }
 #endif
   :: d_step {
        manager.is_running && loss_count < MAX_LOSSES ->
@@ -387,10 +418,11 @@ end:
        manager.ballot = 1;
        manager.knows_successor = false;
        manager.has_exclusion = has_stored_exclusion;
-       manager.is_exclusion_unreverted = false;
-       manager.is_ballot_confirmed = false;
-       manager.has_had_voter_majority = false;
-       manager.has_undecided_replacement = false
+       manager.has_withdrawn_replacement = false;
+#ifndef REVERT_AFTER_MOVE
+       manager.has_outlived_former_manager = false;
+#endif
+       forget_memory()
      }
   od
 }

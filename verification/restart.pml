@@ -15,6 +15,9 @@
  *
  * With EXCLUSION, a primary of three replicas may stop counting one (docs/recovery.md). With
  * SHARED_DISK too, the revert of one replica's disk may revert the managers.
+ *
+ * With MOVE, a majority of the replicas may move the managers in ballot 1. The former managers keep
+ * their state, and may plan an election among the replicas that do not have the move.
  */
 
 #ifndef REPLICA_COUNT
@@ -58,6 +61,8 @@ typedef Replica {
   bit is_voter;
   bit is_intact;
   unsigned excluded_set : 3; /* Of a primary: the replica that it does not count. */
+  bit has_move;
+  byte former_watermark; /* The former managers store it. */
   bit is_reverted; /* Only the assertions read it. */
 }
 
@@ -71,6 +76,11 @@ bit has_final_report;  /* That primary has reported its persisted LSN after it s
 bit has_own_history = true; /* The managers have lost no state since they appended that entry. */
 bit is_ballot_confirmed = true;
 byte stored_excluded_set;
+
+/* The state of the former managers. */
+bit has_moved, former_final_report;
+byte former_witnessed_records;
+hidden byte is_former_plan, proving_copy_count, swapped_value, successor_ballot, successor_primary_id;
 
 /* Only the assertions read these. */
 byte latest_ballot = 1;
@@ -140,7 +150,20 @@ hidden byte has_holder, has_higher_ballot, is_electable;
 #else
 #define IS_HISTORY_COMPLETE (has_own_history && !has_higher_ballot)
 #endif
-#define HAS_COMPLETE_COPY (IS_HISTORY_COMPLETE && (HAS_RUNNING_SURVIVOR || has_final_report))
+
+/* For current managers, the copies of another node may be the proof. */
+#ifdef NO_UNMOVED_MANAGERS
+#define ARE_MANAGERS_CURRENT true
+#else
+#define ARE_MANAGERS_CURRENT (!is_former_plan || proving_copy_count >= HALF)
+#endif
+#ifdef NO_PASSING_COPIES_IN_PROOF
+#define IS_PROVING_COPY(id) replicas[id].is_intact
+#else
+#define IS_PROVING_COPY(id) HAS_COPY(id)
+#endif
+#define HAS_COMPLETE_COPY \
+  (IS_HISTORY_COMPLETE && ARE_MANAGERS_CURRENT && (HAS_RUNNING_SURVIVOR || has_final_report))
 
 /* Whether the copies below their watermarks count toward a restart quorum. */
 #ifdef NO_OWN_HISTORY_FOR_OLD_COPIES
@@ -174,13 +197,14 @@ inline find_last_record(records) {
 /* Sets is_electable and best_id from fenced_set. */
 inline plan_recovery(has_resume) {
   accounted_count = 0; intact_count = 0; copy_count = 0; voter_count = 0; hidden_revert_count = 0;
-  best_id = 0; best_log = 0; has_higher_ballot = false;
+  best_id = 0; best_log = 0; has_higher_ballot = false; proving_copy_count = 0;
   for (i : 0 .. REPLICA_COUNT - 1) {
     if
     :: CONTAINS(fenced_set, i) ->
        accounted_count++;
        intact_count = intact_count + replicas[i].is_intact;
        copy_count = copy_count + HAS_COPY(i);
+       proving_copy_count = proving_copy_count + IS_PROVING_COPY(i);
        voter_count = voter_count + replicas[i].is_voter;
        hidden_revert_count = hidden_revert_count + (replicas[i].is_reverted && PASSES_WATERMARK(i));
        has_higher_ballot = has_higher_ballot || replicas[i].ballot > manager_ballot;
@@ -247,6 +271,7 @@ inline promote_best_replica() {
   is_ballot_confirmed = true;
   has_own_history = IS_HISTORY_COMPLETE;
   for (i : 0 .. REPLICA_COUNT - 1) {
+    replicas[i].has_move = replicas[i].has_move || (has_moved && CONTAINS(fenced_set, i));
     if
     :: CONTAINS(fenced_set, i) && (replicas[i].is_voter || i == best_id) -> adopt_ballot(i, latest_ballot)
     :: else
@@ -284,6 +309,7 @@ inline follow(primary_id) {
     primary_id != id && primary.is_primary &&
         (self.is_voter -> primary.ballot >= self.ballot
                         : is_ballot_confirmed && primary.ballot == manager_ballot) ->
+    self.has_move = self.has_move || (has_moved && !self.is_voter);
     self.log = self.log & primary.log;
     self.log = self.log | FIRST_RECORD(primary.log - self.log);
     self.synced_log = self.log;
@@ -401,6 +427,7 @@ end:
           find_last_record(self.synced_log);
           self.synced_log = self.synced_log - record;
           self.is_reverted = true;
+          self.has_move = false;
           restart()
        :: else
        fi
@@ -409,16 +436,65 @@ end:
        self.log != 0 ->
        self.synced_log = 0;
        self.is_intact = false;
+       self.has_move = false;
        self.is_reverted = false;
        restart()
      }
+#ifdef MOVE
+  :: d_step { /* The two other replicas approve the move. */
+       !has_moved && latest_ballot == 1 ->
+       has_moved = true;
+       former_final_report = has_final_report;
+       former_witnessed_records = witnessed_records;
+       for (i : 0 .. REPLICA_COUNT - 1) {
+         replicas[i].has_move = i != id;
+         replicas[i].former_watermark = replicas[i].watermark
+       }
+       skip
+     }
+#else
   :: d_step { check_availability() }
+#endif
   od
+}
+
+inline swap_values(left, right) {
+  swapped_value = left;
+  left = right;
+  right = swapped_value
+}
+
+inline swap_manager_states() {
+  swap_values(has_final_report, former_final_report);
+  swap_values(witnessed_records, former_witnessed_records);
+  swap_values(manager_ballot, successor_ballot);
+  swap_values(entry_primary_id, successor_primary_id);
+  for (i : 0 .. REPLICA_COUNT - 1) { swap_values(replicas[i].watermark, replicas[i].former_watermark) }
+  is_former_plan = !is_former_plan
 }
 
 proctype run_managers() {
 end:
   do
+#ifdef MOVE
+  :: atomic { /* The former managers check an election. It takes no effect. */
+       has_moved ->
+       select(fenced_set : 1 .. ALL_REPLICAS);
+       d_step {
+         for (i : 0 .. REPLICA_COUNT - 1) { fenced_set = fenced_set & ~(replicas[i].has_move << i) }
+         successor_ballot = 1;
+         successor_primary_id = 0;
+         swap_manager_states();
+         plan_recovery(true);
+         if
+         :: is_electable -> check_elected_log()
+         :: else
+         fi;
+         swap_manager_states();
+         fenced_set = 0
+       }
+     }
+#endif
   :: atomic {
        select(fenced_set : 1 .. ALL_REPLICAS);
        d_step {

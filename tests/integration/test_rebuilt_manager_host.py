@@ -7,7 +7,6 @@ import shutil
 
 import pytest
 
-from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from promises.cluster import Cluster, ClusterOptions
 from promises.network import can_create_namespaces, run_ip_commands
@@ -76,6 +75,4 @@ def read_after_partition(cluster, resources):
 def test_former_manager_gives_a_node_no_second_majority(tmp_path):
     with Cluster(tmp_path, OPTIONS) as cluster, contextlib.ExitStack() as resources:
         value = read_after_partition(cluster, resources)
-    # The split needs the leading manager on the first host.
-    with expect_known_bug("QY2", is_race=True):
-        assert value != "old"
+    assert value != "old"

@@ -5,7 +5,12 @@ import pytest
 from verification.spin import check_model
 
 
-@pytest.mark.parametrize("macros", ["", "LOST_DISK", "MOVE MAX_TERM=2"])
+@pytest.mark.parametrize("macros", [
+    "",
+    "LOST_DISK",
+    "MOVE MAX_TERM=2",
+    "REBUILD MAX_TERM=2 MAX_RESTARTS=0",
+])
 def test_every_reachable_state_is_safe(macros):
     result = check_model("consensus.pml", macros)
     assert result.returncode == 0, result.stdout + result.stderr
@@ -19,6 +24,8 @@ def test_every_reachable_state_is_safe(macros):
     "LOST_DISK NO_FRESH_VOTES",
     "MOVE MAX_RESTARTS=0 NO_EXCLUSION",
     "MOVE MAX_RESTARTS=0 NO_LIST_COMMIT",
+    "REBUILD MAX_TERM=2 MAX_RESTARTS=0 NO_MANAGER_GENERATIONS",
+    "REBUILD MAX_TERM=2 MAX_RESTARTS=0 NO_STORED_GENERATION",
 ])
 def test_removed_rule_violates_an_assertion(macros):
     result = check_model("consensus.pml", macros)
