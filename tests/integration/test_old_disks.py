@@ -298,7 +298,8 @@ def test_client_detects_a_reverted_cluster_that_reuses_a_ballot(
 
 
 def test_old_majority_waits_for_the_current_replica(start_cluster):
-    cluster = start_cluster(node_count=1, node_size="8MiB")
+    # Node 1 shows that the reverted replicas have not moved the manager.
+    cluster = start_cluster(node_count=2, node_size="8MiB")
     cluster.run("exec", "add 0 0 1")
     wait_until(lambda: is_synced(cluster), "the syncs of node 0")
     copy_directories(cluster, "old", "node-0-[01]")

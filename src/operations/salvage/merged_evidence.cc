@@ -187,7 +187,10 @@ void add_majority_records(NodeId node_id, MergedEvidence& merged) {
 bool is_manager_list_current(const MergedEvidence& merged) {
   return std::ranges::any_of(merged.nodes, [](const NodeEvidence& node) {
     const size_t count = std::ranges::count_if(node.sources, [&](const SourceSummary* source) {
-      return node.find_replica_index(*source) && source->copy.get_last_lsn() != 0;
+      const std::optional<size_t> index = node.find_replica_index(*source);
+      const Lsn last_lsn = source->copy.get_last_lsn();
+      // A reverted disk may have lost the move.
+      return index && last_lsn != 0 && last_lsn >= node.watermark_lsns[*index];
     });
     return node.unknown_addresses.empty() &&
            intersects_every_majority(count, node.config.replicas.size());

@@ -61,8 +61,8 @@ class NodeSupervisor {
   // Returns whether voters that intersect every majority have returned `round` or a later one.
   // Every move of a manager before that round is then known to this manager.
   bool has_voters_since(uint64_t round) const;
-  // Returns whether the attached replicas with a log intersect every majority. One of them would
-  // have stored a move of a manager.
+  // Returns whether the attached replicas whose logs pass intersect every majority. One of them
+  // would have stored a move of a manager.
   bool has_half_of_copies() const;
   // Returns whether the replacement of the replica at `index`, which `reported` has and the leader
   // lacks, is known to be undecided. `sender_address` is that of the reporting replica, if any.

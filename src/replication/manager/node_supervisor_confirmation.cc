@@ -81,9 +81,13 @@ bool NodeSupervisor::has_voters_since(uint64_t round) const {
 }
 
 bool NodeSupervisor::has_half_of_copies() const {
-  const size_t copy_count = std::ranges::count_if(replicas_, [](const ReplicaView& view) {
-    return view.channel != nullptr && view.report.status.last_lsn != 0;
-  });
+  size_t copy_count = 0;
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    const Report& report = replicas_[index].report;
+    // A reverted disk may have lost the move.
+    copy_count += report.status.last_lsn != 0 && report.conflict_lsn == 0 &&
+                  report.status.last_lsn >= detector_.get_watermark(node_id_, index);
+  }
   return intersects_every_majority(copy_count, replicas_.size());
 }
 

@@ -260,6 +260,32 @@ TEST_F(SingleConfigurationTest, RestartBesideAnAbsentReplicaWaitsForResume) {
   EXPECT_EQ(read_counter(), 1);
 }
 
+// Replica 1 has lost the move of the manager, and is below its watermark.
+TEST_F(SingleConfigurationTest, RevertedCopyProvesNoManagerCurrent) {
+  start_cluster(3);
+  const SimulatedDisk::Snapshot old_disk = get_replica(1).disk.take_snapshot();
+  increment_counter();
+  world_.run_for(3s);
+  const ClusterConfig old_config = config_;
+  const Machines majority = {&get_replica(1), &get_replica(2)};
+  partition_machines({&get_manager(), &get_replica(0)}, majority);
+  stop_gracefully({&get_replica(0), &get_manager()});
+  TestMachine& manager = move_manager(majority);
+  start_machine(manager);
+  replace_client();
+  increment_counter();
+
+  for (TestMachine* machine : {&manager, &get_replica(1), &get_replica(2)}) machine->kill();
+  config_ = old_config;
+  replace_client();
+  world_.get_network().heal_partitions();
+  restart_on_snapshot(get_replica(1), old_disk);
+  restart_on_snapshot(get_replica(2), {});
+  for (TestMachine* machine : {&get_manager(), &get_replica(0)}) start_machine(*machine);
+  world_.run_for(10s);
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies) << get_node_status().wait_reason;
+}
+
 TEST_F(SingleConfigurationTest, VotersOfAnotherNodeProveTheManagersCurrent) {
   start_cluster(3, 2);
   increment_counter();

@@ -427,6 +427,15 @@ TEST(SalvagePlanTest, OutdatedMembershipProvesNothing) {
          }
          sources.summaries.back().finished_ballots = {1, 1, 1};
        }},
+      {"reverted copy that may have lost a move", "0 incomplete; 1 incomplete; 2 incomplete",
+       [](Sources& sources) {
+         for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) {
+           sources.get_copy(node_id, 1).ballot_ends = {make_first_lsn(50)};
+           sources.get_copy(node_id, 2) = {};
+           sources.get_manager_evidence().watermarks.push_back({node_id, 1, make_first_lsn(100)});
+         }
+         sources.summaries.back().finished_ballots = {1, 1, 1};
+       }},
       {"manager that has been replaced", "0 incomplete",
        [](Sources& sources) {
          store_membership(sources);
