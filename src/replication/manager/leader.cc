@@ -22,8 +22,7 @@ Leader::Leader(std::string address, uint32_t pid, const ManagerOptions& options,
       acceptor_(acceptor),
       replicas_(options, scheduler, keeper, *this),
       membership_(options, scheduler, keeper, replicas_),
-      subscribers_(scheduler, keeper, replicas_.get_old_disk_detector(),
-                   replicas_.get_client_poller()),
+      subscribers_(scheduler, replicas_),
       marker_timer_(scheduler) {}
 
 void Leader::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {

@@ -61,6 +61,10 @@ class NodeSupervisor {
   // Returns whether voters that intersect every majority have returned `round` or a later one.
   // Every move of a manager before that round is then known to this manager.
   bool has_voters_since(uint64_t round) const;
+  // Sends `probe` to the attached replicas if has_voters_since(0), and returns whether it did.
+  bool send_probe(const SubscriptionProbe& probe);
+  // Returns whether voters that intersect every majority have returned `probe_id` or a later one.
+  bool record_probe_answer(size_t index, uint64_t probe_id);
   // Returns whether the attached replicas whose logs pass intersect every majority. One of them
   // would have stored a move of a manager.
   bool has_half_of_copies() const;
@@ -109,6 +113,7 @@ class NodeSupervisor {
     TimePoint reconnect_deadline = TimePoint::min();
     Generation generation;
     uint64_t attach_round = 0;
+    uint64_t returned_probe_id = 0;
     uint64_t synced_membership_version = 0;
     // It was fenced for an election that has promoted a replica.
     bool has_voted = false;

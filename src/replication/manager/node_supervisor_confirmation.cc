@@ -80,6 +80,22 @@ bool NodeSupervisor::has_voters_since(uint64_t round) const {
   return intersects_every_majority(voter_count, replicas_.size());
 }
 
+bool NodeSupervisor::send_probe(const SubscriptionProbe& probe) {
+  if (!has_voters_since(0)) return false;
+  for (const ReplicaView& view : replicas_) {
+    if (view.channel != nullptr) view.channel->send(probe);
+  }
+  return true;
+}
+
+bool NodeSupervisor::record_probe_answer(size_t index, uint64_t probe_id) {
+  replicas_[index].returned_probe_id = probe_id;
+  const size_t voter_count = std::ranges::count_if(replicas_, [probe_id](const ReplicaView& view) {
+    return is_voter(view.report.status) && view.returned_probe_id >= probe_id;
+  });
+  return intersects_every_majority(voter_count, replicas_.size());
+}
+
 bool NodeSupervisor::has_half_of_copies() const {
   size_t copy_count = 0;
   for (size_t index = 0; index < replicas_.size(); ++index) {

@@ -23,9 +23,10 @@ ReplicaDirectory::Session::Session(ReplicaDirectory& directory, SessionId id)
           [&directory, id](ByteView message) {
             directory.sessions_.at(id).last_message_time = directory.scheduler_.get_time();
             return dispatch_message<Report, PollReply, DataLossReport, Registration, FailureEntries,
-                                    ReplicaState, MembershipSynced, DataLossClaim, ProofReply>(
-                message,
-                [&](const auto& decoded) { return directory.handle_message(id, decoded); });
+                                    ReplicaState, MembershipSynced, DataLossClaim, ProofReply,
+                                    SubscriptionProbe>(message, [&](const auto& decoded) {
+              return directory.handle_message(id, decoded);
+            });
           },
           [&directory, id] { directory.close_session(id); }),
       last_message_time(directory.scheduler_.get_time()) {}
@@ -123,6 +124,30 @@ void ReplicaDirectory::announce_round() {
   round_timer_.defer([this] {
     for (NodeSupervisor& supervisor : supervisors_) supervisor.send_ballots();
   });
+}
+
+void ReplicaDirectory::run_when_current(std::weak_ptr<bool> lifetime, Task task) {
+  keeper_.run_when_stored([this, lifetime = std::move(lifetime), task = std::move(task)]() mutable {
+    if (lifetime.expired()) return;
+    if (witnesses_.uses_etcd() || !is_rule_enabled(SafetyRule::kUnreplacedManagers)) return task();
+    succession_check_.run_when_confirmed(std::move(lifetime), std::move(task));
+  });
+}
+
+void ReplicaDirectory::send_probe(uint64_t probe_id, size_t max_node_count) {
+  for (NodeSupervisor& supervisor : supervisors_) {
+    if (supervisor.send_probe(SubscriptionProbe{probe_id}) && --max_node_count == 0) return;
+  }
+}
+
+bool ReplicaDirectory::handle_message(SessionId id, const SubscriptionProbe& probe) {
+  const Session& session = sessions_.at(id);
+  if (!session.replica_index) return false;
+  if (supervisors_[session.hello.node_id].record_probe_answer(*session.replica_index,
+                                                              probe.refresh_id)) {
+    succession_check_.confirm_probe(probe.refresh_id);
+  }
+  return true;
 }
 
 bool ReplicaDirectory::has_enough_reports() const {

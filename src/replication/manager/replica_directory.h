@@ -8,6 +8,7 @@
 
 #include "control/membership_messages.h"
 #include "manager/node_supervisor.h"
+#include "manager/succession_check.h"
 
 namespace minitx {
 
@@ -37,6 +38,9 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void handle_stored_change(const StateChange& change, std::span<const Bytes> messages);
   // Runs `on_done` once every replica has sent a new report, or poll_timeout has expired.
   void poll_replicas(Task on_done);
+  // Runs `task`, unless `lifetime` has expired, once no other manager can have led before this
+  // call.
+  void run_when_current(std::weak_ptr<bool> lifetime, Task task);
   // Starts no further failback, since the manager could exit before its election.
   void prepare_stop() { is_stopping_ = true; }
 
@@ -97,6 +101,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool handle_message(SessionId id, const MembershipSynced& synced);
   bool handle_message(SessionId id, const PollReply& reply);
   bool handle_message(SessionId id, const DataLossReport& report);
+  bool handle_message(SessionId id, const SubscriptionProbe& probe);
+  void send_probe(uint64_t probe_id, size_t max_node_count);
   // A replica relays these two from its clients.
   bool handle_message(SessionId id, const DataLossClaim& claim);
   bool handle_message(SessionId id, const ProofReply& reply);
@@ -155,6 +161,9 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   uint64_t round_ = 0;
   Timer round_timer_{scheduler_};
   Timer confirmation_timer_{scheduler_};
+  SuccessionCheck succession_check_{scheduler_, [this](uint64_t probe_id, size_t max_node_count) {
+                                      send_probe(probe_id, max_node_count);
+                                    }};
 
   // The next poll, which starts when the current one ends.
   Poll next_poll_;

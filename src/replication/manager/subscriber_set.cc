@@ -55,9 +55,9 @@ void SubscriberSet::answer_probe(Subscriber& subscriber, uint64_t refresh_id) {
   subscriber.channel->send(SubscriptionProbe{});
   if (refresh_id <= subscriber.requested_refresh_id) return;
   subscriber.requested_refresh_id = refresh_id;
-  // A deposed leader may have an old membership.
-  keeper_.run_when_stored([&subscriber, lifetime = std::weak_ptr(subscriber.lifetime), refresh_id] {
-    if (!lifetime.expired()) subscriber.channel->send(SubscriptionProbe{refresh_id});
+  // A deposed or replaced leader may have an old membership.
+  replicas_.run_when_current(subscriber.lifetime, [&subscriber, refresh_id] {
+    subscriber.channel->send(SubscriptionProbe{refresh_id});
   });
 }
 

@@ -6,8 +6,7 @@
 
 #include "env/scheduler.h"
 #include "manager/cluster_state.h"
-#include "manager/old_disk_detector.h"
-#include "manager/state_keeper.h"
+#include "manager/replica_directory.h"
 #include "protocol/message_channel.h"
 
 namespace minitx {
@@ -15,9 +14,11 @@ namespace minitx {
 class SubscriberSet {
  public:
   // The references must outlive the set.
-  SubscriberSet(Scheduler& scheduler, StateKeeper& keeper, OldDiskDetector& detector,
-                ClientPoller& poller)
-      : scheduler_(scheduler), keeper_(keeper), detector_(detector), poller_(poller) {}
+  SubscriberSet(Scheduler& scheduler, ReplicaDirectory& replicas)
+      : scheduler_(scheduler),
+        replicas_(replicas),
+        detector_(replicas.get_old_disk_detector()),
+        poller_(replicas.get_client_poller()) {}
 
   // Sends the part of `state` that the subscriber lacks.
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello,
@@ -38,7 +39,7 @@ class SubscriberSet {
   void answer_probe(Subscriber& subscriber, uint64_t refresh_id);
 
   Scheduler& scheduler_;
-  StateKeeper& keeper_;
+  ReplicaDirectory& replicas_;
   OldDiskDetector& detector_;
   ClientPoller& poller_;
   std::list<Subscriber> subscribers_;  // Sorted by probe_time.

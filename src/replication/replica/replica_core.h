@@ -100,6 +100,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   bool handle_manager_message(ByteView message) override;
   bool handle_message(const CurrentBallot& current);
   bool handle_message(const Superseded& notice);
+  bool handle_message(const SubscriptionProbe& probe);
   bool handle_message(const Promote& promotion);
   bool handle_message(const HandOver& hand_over);
   bool handle_message(const ExitPermission& permission);

@@ -78,7 +78,7 @@ void ReplicaCore::send_new_failure_entries(MessageChannel& channel) {
 bool ReplicaCore::handle_manager_message(ByteView message) {
   return dispatch_message<CurrentBallot, FailureEntries, Poll, Promote, HandOver, Membership,
                           ExitPermission, CatchUpProgress, GetReplicaState, GetReplicaMembership,
-                          ProofRequest, Superseded, Refusal>(
+                          ProofRequest, Superseded, SubscriptionProbe, Refusal>(
       message, [this](const auto& decoded) { return handle_message(decoded); });
 }
 
@@ -120,6 +120,12 @@ bool ReplicaCore::handle_message(const Superseded&) {
   follower_.set_voter(false);
   follower_.disconnect();
   return false;
+}
+
+// A replica that has stored a move of the managers has closed its connection to the former leader.
+bool ReplicaCore::handle_message(const SubscriptionProbe& probe) {
+  manager_.get_channel().send(probe);
+  return true;
 }
 
 bool ReplicaCore::handle_message(const HandOver& hand_over) {

@@ -249,6 +249,26 @@ SAFETY_RULE_TEST_F(SingleConfigurationTest, ReplacedManagerConfirmsNoBallot,
   EXPECT_FALSE(becomes_voter(get_replica(2)));
 }
 
+SAFETY_RULE_TEST_F(SingleConfigurationTest, ReplacedManagerMakesNoValidItemInvalid,
+                   SafetyRule::kUnreplacedManagers) {
+  start_cluster(3);
+  const auto read_beyond_node = [&] {
+    return execute(Minitransaction().read(0, kNodeBytes, 1)).status.code();
+  };
+  ASSERT_EQ(read_beyond_node(), StatusCode::kInvalidArgument);
+  const Machines majority = {&get_replica(1), &get_replica(2)};
+  partition_machines({&get_manager(), &get_replica(0)}, majority);
+  TestMachine& manager = move_manager(majority);
+  partition_machines({&get_manager(), &get_replica(0)}, {&manager});
+  start_machine(manager);
+  world_.run_for(5s);
+  ASSERT_EQ(execute_request(manager, EnlargeNode{0, 2 * kNodeBytes}).message(), "");
+  for (const TestMachine* machine : Machines{&get_replica(1), &get_replica(2), &manager}) {
+    world_.get_network().partition_hosts(client_process_.get_host_name(), machine->address);
+  }
+  EXPECT_NE(read_beyond_node(), StatusCode::kInvalidArgument);
+}
+
 TEST_F(SingleConfigurationTest, RestartBesideAnAbsentReplicaWaitsForResume) {
   start_cluster(3);
   increment_counter();
