@@ -9,8 +9,8 @@
  *
  * Faults: MAX_RESTARTS restarts of replicas, of which MAX_REVERTS also revert the disk to its first
  * state, and MAX_LOSSES restarts of a manager on an empty or reverted disk. With MANAGER_RESTART, a
- * manager may also restart on its own disk at any time, and with REVERT_AFTER_MOVE, a reverted disk
- * is from after the move.
+ * manager may also restart on its own disk at any time, and a reverted disk may be from after the
+ * move. rebuild.pml covers managers that disagree on the successor in any other way.
  *
  * Safety: a primary commits only if its log has every acknowledged record. Each NO_* macro removes
  * one rule, and must make an assertion fail.
@@ -73,7 +73,7 @@ Manager managers[2];
 byte latest_ballot = 1;
 byte acknowledged_records;
 byte restart_count, revert_count, loss_count;
-bit has_successor, has_stored_exclusion;
+bit has_successor, has_stored_exclusion, has_snapshot_after_move;
 
 hidden byte contact_set, i, member_set, voter_set, best_id, knows, has_quorum;
 
@@ -180,6 +180,7 @@ inline exchange_state() {
 #ifdef MANAGER_RESTART
   manager.has_outlived_former_manager =
       manager.has_outlived_former_manager || (id == 1 && manager.has_had_voter_majority);
+  has_snapshot_after_move = has_snapshot_after_move || (manager.has_outlived_former_manager && !knows);
 #endif
   manager.has_undecided_replacement = manager.has_undecided_replacement && (member_set & 3) != 3
 }
@@ -412,16 +413,17 @@ end:
 #ifdef MANAGER_RESTART
   :: d_step { manager.is_running -> forget_memory() }
 #endif
-  :: d_step {
+  :: atomic {
        manager.is_running && loss_count < MAX_LOSSES ->
        loss_count++;
        manager.ballot = 1;
        manager.knows_successor = false;
        manager.has_exclusion = has_stored_exclusion;
        manager.has_withdrawn_replacement = false;
-#ifndef REVERT_AFTER_MOVE
-       manager.has_outlived_former_manager = false;
-#endif
+       if
+       :: manager.has_outlived_former_manager = false
+       :: manager.has_outlived_former_manager = id == 1 && has_snapshot_after_move
+       fi;
        forget_memory()
      }
   od

@@ -46,6 +46,9 @@
 #define DATA_RECORDS (2 + 4 + 16 + 64)
 #ifdef ONE_UPDATE
 #define MAY_UPDATE (self.log == 1)
+#elif defined(MOVE)
+/* One update in each ballot. */
+#define MAY_UPDATE (self.log < 2 * START_RECORD(self.ballot))
 #else
 #define MAY_UPDATE (2 * self.log < START_RECORD(self.ballot + 1))
 #endif
