@@ -151,9 +151,9 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
     confirm_ballot();
   }
   record_voter_majority();
-  if (is_first_report && report.awaits_confirmation && find_primary_index(evidence) &&
-      !has_election_quorum(evidence)) {
-    host_.announce_round();
+  if (is_first_report && report.awaits_confirmation) {
+    const bool lacks_quorum = find_primary_index(evidence) && !has_election_quorum(evidence);
+    lacks_quorum ? host_.announce_round() : schedule_round_announcement();
   }
   detect_reverted_memory(index);
   record_exclusion();

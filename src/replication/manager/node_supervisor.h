@@ -176,6 +176,8 @@ class NodeSupervisor {
   bool are_managers_current(size_t index, uint64_t round) const;
   bool is_predecessor_fenced(size_t index, uint64_t round, uint64_t membership_version,
                              uint64_t directory_generation = 0) const;
+  // Asks the voters of the other nodes for the proof of are_managers_current if it stays missing.
+  void schedule_round_announcement();
   void record_voter_majority();
   void record_exclusion();
 
@@ -241,6 +243,7 @@ class NodeSupervisor {
   // Ends the present phase of election_: the resignation, the grace period or the promotion.
   Timer election_timer_;
   Timer quorum_poll_timer_;
+  Timer round_timer_{scheduler_};
 };
 
 }  // namespace minitx

@@ -160,6 +160,21 @@ void NodeSupervisor::withdraw_expired_replacement(size_t index) {
   undecided_replacements_.erase(replacement);
 }
 
+// A replica stays attached for seconds after its link has broken, so the quorum may never answer.
+void NodeSupervisor::schedule_round_announcement() {
+  // Without a voter, the next step is an election, which needs no other proof.
+  const auto has_voter = [](const ReplicaView& view) { return is_voter(view.report.status); };
+  if (round_timer_.is_pending() || std::ranges::none_of(replicas_, has_voter)) return;
+  round_timer_.start_after(options_.election_grace_period, [this] {
+    for (size_t index = 0; index < replicas_.size(); ++index) {
+      const ReplicaView& replica = replicas_[index];
+      if (replica.awaits_confirmation() && !are_managers_current(index, replica.attach_round)) {
+        return host_.announce_round();
+      }
+    }
+  });
+}
+
 void NodeSupervisor::record_voter_majority() {
   const size_t voter_count = std::ranges::count_if(
       replicas_, [](const ReplicaView& view) { return is_voter(view.report.status); });

@@ -215,12 +215,7 @@ TEST_P(NewPrimaryTest, NewPrimaryThatLosesItsManagerLinkIsReplaced) {
   start_machine(get_replica(0));
   const bool has_rejoined =
       world_.run_until([&] { return is_voter(get_node_status().replicas[0]); }, kTimeout);
-  const bool is_replaced = has_rejoined && commits_after_timeout();
-  if (GetParam() == ManagerProof::kSecondNode) {
-    EXPECT_KNOWN_BUG("RZ1", EXPECT_TRUE(is_replaced));
-  } else {
-    EXPECT_TRUE(is_replaced);
-  }
+  EXPECT_TRUE(has_rejoined && commits_after_timeout());
   world_.get_network().heal_partitions();
   increment_counter();
 }
