@@ -1,4 +1,4 @@
-"""`minitx status` while the standby managers reach the leader, but not each other."""
+"""`minitx status` while a link is broken that only the next leading manager needs."""
 
 import subprocess
 import time
@@ -20,20 +20,42 @@ def drop_incoming_packets(source, target):
     subprocess.run(target.host.wrap_command(["nft", "-f", "-"]), input=table, text=True, check=True)
 
 
-def test_broken_link_between_standbys_is_a_problem(tmp_path):
+@pytest.fixture
+def cluster(tmp_path):
     if not can_create_namespaces():
         pytest.skip("creating network namespaces is not permitted")
     with Cluster(tmp_path, ClusterOptions(3, manager_count=3, use_fault_disks=False)) as cluster:
         cluster.wait_until_healthy()
-        leader = cluster.wait_for_leading_manager()
-        first, second = [manager for manager in cluster.managers if manager is not leader]
-        drop_incoming_packets(first, second)
-        drop_incoming_packets(second, first)
-        deadline = time.monotonic() + MAX_DETECTION_SECONDS
+        yield cluster
 
-        def has_problem():
-            result = cluster.execute_command("status", "--check")
-            return result.returncode == 1 and f"does not reach {second.address}" in result.stdout
 
-        wait_until(lambda: has_problem() or time.monotonic() > deadline, "the deadline")
-        assert has_problem()
+def list_standbys(cluster):
+    leader = cluster.wait_for_leading_manager()
+    return [manager for manager in cluster.managers if manager is not leader]
+
+
+def expect_unreachable_manager(cluster, manager):
+    deadline = time.monotonic() + MAX_DETECTION_SECONDS
+
+    def has_problem():
+        result = cluster.execute_command("status", "--check")
+        return result.returncode == 1 and f"does not reach {manager.address}" in result.stdout
+
+    wait_until(lambda: has_problem() or time.monotonic() > deadline, "the deadline")
+    assert has_problem()
+
+
+def test_broken_link_between_standbys_is_a_problem(cluster):
+    first, second = list_standbys(cluster)
+    drop_incoming_packets(first, second)
+    drop_incoming_packets(second, first)
+    expect_unreachable_manager(cluster, second)
+
+
+def test_broken_link_from_a_follower_to_a_standby_is_a_problem(cluster):
+    standby = list_standbys(cluster)[0]
+    manager_hosts = [manager.host for manager in cluster.managers]
+    for replica in cluster.replicas:
+        if replica.host not in manager_hosts:
+            drop_incoming_packets(replica, standby)
+    expect_unreachable_manager(cluster, standby)

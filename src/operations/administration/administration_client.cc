@@ -296,8 +296,13 @@ void AdministrationClient::probe_follower_links(ClusterReport& report) {
       targets.emplace_back(node_id, node.config.replicas[index].address);
     }
   }
+  ProbeLinks request;
+  for (const ManagerStatus& manager : report.managers) {
+    if (manager.role == ManagerRole::kStandby) request.standby_addresses.push_back(manager.address);
+  }
   for (size_t attempt = 0; attempt < kLinkProbeAttemptCount; ++attempt) {
-    const std::vector<ReplicaStatus> answers = call_replicas(targets, encode(ProbeLinks::kType));
+    const std::vector<ReplicaStatus> answers =
+        call_replicas(targets, encode(ProbeLinks::kType, request));
     for (size_t index = 0; index < targets.size(); ++index) {
       report.link_problems.erase(targets[index].second);
       if (answers[index].role == ReplicaRole::kDown || answers[index].problem.empty()) continue;

@@ -215,7 +215,7 @@ ClusterHealth assess_health(const ClusterReport& report) {
           link != report.link_problems.end()) {
         replica_problems.push_back(
             {ClusterProcess{node_id, index, config.address}.get_name(), link->second,
-             "repair the network between these replicas before you stop their primary"});
+             "repair the network between these servers before you stop a primary or a manager"});
       }
     }
   }

@@ -52,7 +52,9 @@ struct CheckNodeSize {
 // whose `problem` names those that did not answer within kLinkProbeTimeout, or is empty.
 struct ProbeLinks {
   static constexpr MessageType kType = 215;
-  MINITX_FIELDS()
+  // The replica also tests its links to these managers.
+  std::vector<std::string> standby_addresses;
+  MINITX_FIELDS(standby_addresses)
 };
 
 inline constexpr Duration kLinkProbeTimeout = std::chrono::milliseconds(1500);

@@ -7,26 +7,28 @@
 namespace minitx {
 
 LinkProbe::LinkProbe(Scheduler& scheduler, Network& network, const Hello& hello,
-                     const NodeConfig& node, const std::string& own_address, Callback callback)
+                     const NodeConfig& node, const std::string& own_address,
+                     const std::vector<std::string>& manager_addresses, Callback callback)
     : callback_(std::move(callback)), timer_(scheduler) {
   timer_.start_after(kLinkProbeTimeout, [this] { report_result(); });
-  for (const ReplicaConfig& replica : node.replicas) {
-    if (replica.address == own_address) continue;
+  const auto probe_server = [&](const std::string& address, MessageType reply_type) {
     // Returning false closes the channel.
-    const auto on_message = [this, address = replica.address](ByteView message) {
-      if (get_message_type(message) == ReplicaStatusReply::kType) {
-        std::erase(silent_addresses_, address);
-      }
+    const auto on_message = [this, address, reply_type](ByteView message) {
+      if (get_message_type(message) == reply_type) std::erase(silent_addresses_, address);
       return false;
     };
-    silent_addresses_.push_back(replica.address);
+    silent_addresses_.push_back(address);
     MessageChannel& channel =
-        channels_.try_emplace(replica.address, on_message, [this] { handle_probe_end(); })
-            .first->second;
-    channel.connect(network, replica.address);
+        channels_.try_emplace(address, on_message, [this] { handle_probe_end(); }).first->second;
+    channel.connect(network, address);
     channel.send(hello);
     channel.send(GetReplicaStatus{});
+  };
+  for (const ReplicaConfig& replica : node.replicas) {
+    if (replica.address != own_address) probe_server(replica.address, ReplicaStatusReply::kType);
   }
+  // A manager refuses that request.
+  for (const std::string& address : manager_addresses) probe_server(address, Refusal::kType);
 }
 
 void LinkProbe::handle_probe_end() {

@@ -14,9 +14,11 @@ class LinkProbe {
   // Receives the addresses that have not answered within kLinkProbeTimeout.
   using Callback = absl::AnyInvocable<void(std::vector<std::string>)>;
 
-  // Connects to the other replicas of `node`. The destructor suppresses the callback.
+  // Connects to the other replicas of `node`, and to `manager_addresses`. The destructor suppresses
+  // the callback.
   LinkProbe(Scheduler& scheduler, Network& network, const Hello& hello, const NodeConfig& node,
-            const std::string& own_address, Callback callback);
+            const std::string& own_address, const std::vector<std::string>& manager_addresses,
+            Callback callback);
 
  private:
   void handle_probe_end();

@@ -54,6 +54,9 @@ class ManagerLink final : private ReconnectingChannel::Owner {
   // answer.
   size_t get_reachable_count() const { return addresses_.size() - silent_indexes_.size(); }
   size_t count_answering_managers() const { return watcher_.count_answering_managers(); }
+  bool is_manager_answering(const std::string& address) const {
+    return watcher_.is_manager_answering(address);
+  }
   // Ends the backoff, and makes every manager count as reachable until it has been tried again.
   void retry_managers();
 

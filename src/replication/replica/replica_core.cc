@@ -263,7 +263,12 @@ void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
   const uint64_t id = next_tool_id_++;
   auto on_message = [this, id, probe = std::unique_ptr<LinkProbe>()](ByteView message) mutable {
     if (BackupSource::is_request(message)) return handle_backup_request(id, message);
-    if (decode_message<ProbeLinks>(message) && find_node() != nullptr) {
+    if (auto request = decode_message<ProbeLinks>(message); request && find_node() != nullptr) {
+      if (request->standby_addresses.size() > kMaxManagerCount) return false;
+      // The idle connection to a manager spares it a handshake with every replica.
+      std::erase_if(request->standby_addresses, [this](const std::string& address) {
+        return manager_.is_manager_answering(address);
+      });
       const auto send_reply = [this, id](const std::vector<std::string>& addresses) {
         ReplicaStatus status = create_report().status;
         status.problem = addresses.empty()
@@ -272,9 +277,9 @@ void ReplicaCore::accept_tool(std::unique_ptr<Connection> connection) {
                                            fmt::join(addresses, ", "));
         tools_.at(id).send(ReplicaStatusReply{status});
       };
-      probe = std::make_unique<LinkProbe>(scheduler_, network_,
-                                          create_hello(ConnectionPurpose::kAdministration),
-                                          *find_node(), address_, send_reply);
+      probe = std::make_unique<LinkProbe>(
+          scheduler_, network_, create_hello(ConnectionPurpose::kAdministration), *find_node(),
+          address_, request->standby_addresses, send_reply);
       return true;
     }
     if (const auto check = decode_message<CheckNodeSize>(message)) {

@@ -58,4 +58,10 @@ void LeaderWatcher::Watch::handle_failure(const Status& /*reason*/, ChannelState
   channel_.schedule_retry();
 }
 
+bool LeaderWatcher::is_manager_answering(const std::string& address) const {
+  return std::ranges::any_of(watches_, [&](const Watch& watch) {
+    return watch.get_address() == address && watch.has_answered();
+  });
+}
+
 }  // namespace minitx

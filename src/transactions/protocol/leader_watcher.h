@@ -31,6 +31,7 @@ class LeaderWatcher {
   void set_addresses(const std::vector<std::string>& addresses);
   // Returns the number of watched managers that have answered on their present connection.
   size_t count_answering_managers() const;
+  bool is_manager_answering(const std::string& address) const;
 
  private:
   class Watch final : private ReconnectingChannel::Owner {
@@ -38,6 +39,7 @@ class LeaderWatcher {
     Watch(LeaderWatcher& watcher, size_t index, const std::string& address);
 
     bool has_answered() const;
+    const std::string& get_address() const { return channel_.get_address(); }
 
    private:
     void open_connection() override { connect(channel_.get_address()); }
