@@ -165,6 +165,19 @@ std::optional<Problem> find_replica_problem(const ClusterProcess& process,
 
 }  // namespace
 
+bool lacks_confirming_replicas(const ClusterReport& report, bool has_stored_membership) {
+  // A leader calls a replica down until it has registered.
+  if (report.has_leader()) return false;
+  const std::span nodes(report.status.nodes);
+  const size_t node_count =
+      has_stored_membership ? nodes.size() : std::min<size_t>(nodes.size(), 1);
+  return std::ranges::none_of(nodes.first(node_count), [](const NodeStatus& node) {
+    const size_t down_count =
+        std::ranges::count(node.replicas, ReplicaRole::kDown, &ReplicaStatus::role);
+    return is_majority(node.replicas.size() - down_count, node.replicas.size());
+  });
+}
+
 ClusterHealth assess_health(const ClusterReport& report) {
   ClusterHealth health;
   for (const ManagerStatus& manager : report.managers) {

@@ -27,6 +27,10 @@ struct ClusterHealth {
   std::vector<Problem> problems;
 };
 
+// Returns whether a manager without a state waits for replicas that `report` calls down. Until a
+// replica has stored a membership, only those of node 0 confirm the managers.
+bool lacks_confirming_replicas(const ClusterReport& report, bool has_stored_membership);
+
 ClusterHealth assess_health(const ClusterReport& report);
 
 // Returns a summary of three lines, and then the problems.

@@ -48,7 +48,7 @@ class StartMonitor {
     if (!report_.has_leader()) {
       // The local replicas may be the ones that confirm the managers.
       if (poll_replica_readiness(processes) != Readiness::kReady) return Readiness::kStarting;
-      return get_manager_readiness(!lacks_confirming_replicas());
+      return get_manager_readiness(!awaits_absent_replicas());
     }
     Readiness readiness = get_manager_readiness(/*may_be_confirmed=*/true);
     for (const NodeStatus& node : report_.status.nodes) {
@@ -99,19 +99,13 @@ class StartMonitor {
   }
 
   // Returns whether a manager without a state waits for replicas whose hosts may start later.
-  bool lacks_confirming_replicas() {
-    const auto has_majority = [](const NodeStatus& node) {
-      const size_t down_count =
-          std::ranges::count(node.replicas, ReplicaRole::kDown, &ReplicaStatus::role);
-      return is_majority(node.replicas.size() - down_count, node.replicas.size());
-    };
+  bool awaits_absent_replicas() {
     const auto is_unconfirmed = [](const ManagerStatus& manager) {
       return manager.problem == kUnconfirmedManagerReason;
     };
     if (std::ranges::none_of(report_.managers, is_unconfirmed)) return false;
-    // A leader that was elected since report_ calls a replica down until it has registered.
-    const ClusterReport report = client_.get_cluster_report();
-    return !report.has_leader() && std::ranges::none_of(report.status.nodes, has_majority);
+    const bool has_stored_membership = client_.survey_replicas().membership.version != 0;
+    return lacks_confirming_replicas(client_.get_cluster_report(), has_stored_membership);
   }
 
   Readiness get_manager_readiness(bool may_be_confirmed) const {

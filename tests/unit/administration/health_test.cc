@@ -129,5 +129,18 @@ TEST(HealthTest, CopyOnAFullDiskNeedsSpace) {
   EXPECT_THAT(format_report(report), HasSubstr("no space for a copy of 4 MiB"));
 }
 
+TEST(ConfirmingReplicasTest, OnlyNode0ConfirmsANewClusterAndALeaderNeedsNoConfirmation) {
+  ClusterReport report;
+  report.status.nodes = {{.replicas = {{.role = ReplicaRole::kDown}}},
+                         {.replicas = {{.role = ReplicaRole::kRecovering}}}};
+  EXPECT_TRUE(lacks_confirming_replicas(report, /*has_stored_membership=*/false));
+  EXPECT_FALSE(lacks_confirming_replicas(report, /*has_stored_membership=*/true));
+  // No replica has registered with a leader that was elected just now.
+  report.status.nodes[1].replicas[0].role = ReplicaRole::kDown;
+  EXPECT_TRUE(lacks_confirming_replicas(report, /*has_stored_membership=*/true));
+  report.status.manager_address = "manager:1";
+  EXPECT_FALSE(lacks_confirming_replicas(report, /*has_stored_membership=*/true));
+}
+
 }  // namespace
 }  // namespace minitx
