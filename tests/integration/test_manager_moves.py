@@ -107,6 +107,29 @@ def test_only_manager_does_not_move_with_one_of_two_replicas(allocate_cluster, h
     cluster.wait_until_healthy()
 
 
+def test_move_that_one_of_two_replicas_has_stored_is_completed(allocate_cluster, hosts):
+    cluster = start_on_hosts(allocate_cluster(), hosts[:2], "--replicas", 2)
+    cluster.wait_until_healthy()
+    cluster.run("write", 0, 0, "old", "--timeout", "60s")
+    old_text = cluster.cluster_file.read_text()
+    cluster.stop("--manager", 0)
+    arguments = ["replace", "--manager", 0, "--with", hosts[2]]
+    # The survivor cannot tell this from a command that has failed for the other host's disk.
+    cluster.run(*arguments, "--no-start")
+    cluster.cluster_file.write_text(old_text)
+    cluster.stop("--host", hosts[1], "--kill")
+
+    # The old manager may still lead beside the other replica.
+    assert "start the old manager" in cluster.run(*arguments, check=False).stderr
+    result = run_minitx("manager", "--cluster", cluster.cluster_file, check=False, timeout=60)
+    assert "has been replaced" in result.stderr
+    result = cluster.run("replace", "--manager", 0, "--with", hosts[3], check=False)
+    assert "too few replicas answer" in result.stderr
+    cluster.run(*arguments)
+    cluster.run("replace", "--host", hosts[1], "--with", hosts[2])
+    assert cluster.run("read", 0, 0, 3, "--raw", "--timeout", "60s").stdout == "old"
+
+
 def test_replaced_only_manager_exits_when_it_restarts(cluster, hosts):
     old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
     cluster.stop("--manager", 0)

@@ -15,6 +15,7 @@
 #include "control/manager_list.h"
 #include "control/quorum.h"
 #include "control/replacement_rule.h"
+#include "salvage/local_directories.h"
 
 namespace minitx::cli {
 namespace {
@@ -62,7 +63,7 @@ Status check_manager_list(const ClusterConfig& config, const ReplicaSurvey& surv
 
 // Fails unless a majority of each node `approves`. No planned node has served, so none is needed.
 // With `accepts_half`, half of a node suffices. That fences the old list, but excludes no
-// concurrent move, so it requires decide_move_in_etcd.
+// concurrent move, so it requires decide_move_in_etcd or find_stored_successor.
 Status check_node_quorums(const ClusterConfig& config, const Membership& membership,
                           bool accepts_half, std::string_view problem,
                           absl::FunctionRef<bool(const std::string& address)> approves) {
@@ -175,14 +176,46 @@ Status request_consensus(AdministrationClient& client, const ManagerList& list) 
   return is_leaderless ? Status() : status;
 }
 
+// Returns the address to which the only manager has been moved, if its directory is on this host
+// and has stored that. It then never leads again, and no other move can be completed in this way.
+std::optional<std::string> find_stored_successor(const ClusterConfig& config,
+                                                 const ClusterProcess& manager) {
+  if (config.managers.size() != 1 || !config.etcd_endpoints.empty()) return std::nullopt;
+  const auto summaries = summarize_directories(
+      config, {&manager, 1}, /*verifies_checkpoints=*/false, {[] {}, [](uint64_t) {}});
+  if (!summaries.ok() || summaries->front().evidence.memberships.empty()) return std::nullopt;
+  const Membership& membership = summaries->front().evidence.memberships.back();
+  if (membership.managers.size() != 1 || !is_former_manager(membership, manager.address)) {
+    return std::nullopt;
+  }
+  return membership.managers.front();
+}
+
+// Names the way to complete a move that too few replicas have stored, if the survey shows one.
+Status add_completion_advice(const Status& status, const ClusterConfig& config,
+                             const ReplicaSurvey& survey) {
+  const std::vector<std::string>& addresses = survey.membership.managers;
+  if (status.ok() || config.managers.size() != 1 || addresses.size() != 1 ||
+      is_listed(config.managers, addresses.front()) ||
+      !check_answer_counts(config, survey, /*accepts_half=*/true).ok()) {
+    return status;
+  }
+  return make_error(
+      status.code(),
+      "{}. To complete an earlier move to {}, start the old manager, which then exits, "
+      "and run `minitx replace --manager 0 --with {}` on its host",
+      status.message(), addresses.front(), get_address_host(addresses.front()));
+}
+
 // Predicts the answer of the replicas, so that a move that they would refuse changes nothing.
-Status check_move(const ClusterConfig& config, const ManagerList& list,
-                  const ReplicaSurvey& survey) {
+Status check_move(const ClusterConfig& config, const ManagerList& list, const ReplicaSurvey& survey,
+                  bool is_completion) {
   if (!config.etcd_endpoints.empty()) {
     MINITX_RETURN_IF_ERROR(check_former_managers(list, survey.membership));
   }
   MINITX_RETURN_IF_ERROR(check_manager_list(config, survey));
-  return check_answer_counts(config, survey, /*accepts_half=*/!config.etcd_endpoints.empty());
+  const bool accepts_half = is_completion || !config.etcd_endpoints.empty();
+  return add_completion_advice(check_answer_counts(config, survey, accepts_half), config, survey);
 }
 
 // Stores the new address of the manager at `index` in etcd, and returns it. If `config` does not
@@ -269,18 +302,23 @@ StatusOr<bool> move_manager(MembershipEditor& editor, MovePlanner& planner, Clus
   ClusterConfig config = editor.get_config();
   MINITX_ASSIGN_OR_RETURN(ReplicaConfig destination,
                           planner.plan_move(config, manager, allocate_address, data_directory));
+  const bool lacks_majority = !check_answer_counts(config, survey, /*accepts_half=*/false).ok();
+  const std::optional<std::string> successor =
+      lacks_majority ? find_stored_successor(config, manager) : std::nullopt;
+  const bool is_completion =
+      successor && get_address_host(*successor) == get_address_host(destination.address);
+  if (is_completion) destination.address = *successor;
   config.managers[manager.index].address = destination.address;
   config.managers[manager.index].data_directory = destination.data_directory;
   record_former_addresses(manager.index, manager.address, survey, config.managers);
   MINITX_RETURN_IF_ERROR(editor.validate_change(config));
   MINITX_RETURN_IF_ERROR(
-      check_move(editor.get_config(), make_manager_list(config.managers), survey));
+      check_move(editor.get_config(), make_manager_list(config.managers), survey, is_completion));
   MINITX_RETURN_IF_ERROR(
       check_exclusions(config, poll_surveyed_replicas(editor.get_client(), survey)));
   // The move cannot be undone, so it does not start if the file cannot be written.
   MINITX_RETURN_IF_ERROR(editor.save_nodes(config.nodes));
-  const bool lacks_majority = !check_answer_counts(config, survey, /*accepts_half=*/false).ok();
-  if (lacks_majority) {
+  if (lacks_majority && !is_completion) {
     MINITX_ASSIGN_OR_RETURN(destination.address, decide_move_in_etcd(config, manager.index));
     config.managers[manager.index].address = destination.address;
   }

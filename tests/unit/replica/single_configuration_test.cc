@@ -5,7 +5,6 @@
 #include "control/replacement_rule.h"
 #include "manager/file_state_store.h"
 #include "replica/membership_file.h"
-#include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -128,12 +127,24 @@ TEST_F(SingleConfigurationTest, ManagerLeadsAfterAMoveThatOneOfTwoReplicasHasSto
   increment_counter();
   const ClusterConfig old_config = config_;
   for (TestMachine* machine : {&get_manager(), &get_replica(1)}) machine->kill();
-  move_manager({&get_replica(0)});
+  TestMachine& manager = move_manager({&get_replica(0)});
   // The failed command has not written its file.
-  config_ = old_config;
+  const ClusterConfig new_config = std::exchange(config_, old_config);
   start_machine(get_manager());
+  wait_until([&] { return !get_manager().fatal_error.ok(); });
+  get_manager().kill();
+
+  // The old manager has stored its replacement, so it does not lead beside the other replica
+  // either.
+  partition_machines({&get_manager()}, {&get_replica(0)});
+  start_machine(get_manager());
+  wait_until([&] { return !get_manager().fatal_error.ok(); });
+  config_ = new_config;
+  start_machine(manager);
   world_.run_for(10s);
-  EXPECT_KNOWN_BUG("GX9", EXPECT_EQ(get_manager().fatal_error.message(), ""));
+  ASSERT_EQ(execute_request(ReplaceReplica{0, get_replica(1).address, {"spare:1"}}).message(), "");
+  start_spare_replica();
+  EXPECT_EQ(read_counter(), 1);
 }
 
 // Replica 1 syncs the replacement, and hears nothing of its withdrawal.
