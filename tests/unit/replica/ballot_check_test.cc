@@ -4,6 +4,8 @@
 #include "config/address.h"
 #include "links/relay.h"
 #include "links/routed_network.h"
+#include "replica/replication_messages.h"
+#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -114,6 +116,62 @@ TEST_F(BallotCheckTest, ReadNeedsNoStepOfAFollower) {
   start_checked_cluster(3);
   for (const size_t index : {1, 2}) get_replica(index).process->pause();
   EXPECT_TRUE(execute_read().committed);
+}
+
+TEST_F(BallotCheckTest, FollowerLeavesAPrimaryThatRepeatsAnAppend) {
+  start_checked_cluster(3);
+  size_t lead_count = 0;
+  bool has_repeated = false;
+  world_.get_network().set_message_editor([&](const MessageEvent& event) {
+    lead_count += get_message_type(event.data) == Lead::kType;
+    const bool repeats =
+        get_message_type(event.data) == Append::kType && !std::exchange(has_repeated, true);
+    return std::vector(1 + repeats, Bytes(event.data));
+  });
+  world_.run_for(1s);
+  world_.get_network().set_message_editor({});
+  EXPECT_EQ(lead_count, 1);
+}
+
+// A second cluster with the same seed runs ahead, and the followers get its next batch. To them,
+// the primary has then been reverted to before a durable update.
+class RevertedBallotCheckTest : public BallotCheckTest {
+ protected:
+  static Bytes record_next_batch() {
+    RevertedBallotCheckTest later;
+    later.start_checked_cluster(3);
+    Bytes message;
+    later.world_.get_network().add_observer([&](const MessageEvent& event) {
+      const std::optional<Append> append = decode_message<Append>(event.data);
+      if (message.empty() && append && append->kind == AppendKind::kBatch) message = event.data;
+    });
+    later.increment_counter();
+    return message;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+TEST_F(RevertedBallotCheckTest, TagsConfirmNoReadOfAPrimaryThatLacksARecord) {
+  const Bytes message = record_next_batch();
+  start_checked_cluster(3);
+  Append batch = decode_message<Append>(message).value();
+  world_.get_network().set_message_editor([&](const MessageEvent& event) -> std::vector<Bytes> {
+    if (get_message_type(event.data) == AppendReply::kType) return {};
+    const std::optional<Append> heartbeat = decode_message<Append>(event.data);
+    if (!heartbeat) return {Bytes(event.data)};
+    batch.sequence_number = heartbeat->sequence_number;
+    return {encode(Append::kType, batch)};
+  });
+  const Lsn last_lsn = get_replica(0).get_status().last_lsn;
+  wait_until([&] {
+    return get_replica(1).get_status().last_lsn > last_lsn &&
+           get_replica(2).get_status().last_lsn > last_lsn;
+  });
+  const TransactionResult result = execute(Minitransaction().read(0, 0, 8), {.timeout = 20ms});
+  world_.get_network().set_message_editor({});
+  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_FALSE(result.committed));
 }
 
 TEST_F(BallotCheckTest, IndirectReadNeedsNoStepOfAFollower) {

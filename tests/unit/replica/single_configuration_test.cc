@@ -5,6 +5,7 @@
 #include "control/replacement_rule.h"
 #include "manager/file_state_store.h"
 #include "replica/membership_file.h"
+#include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -120,6 +121,26 @@ TEST_F(SingleConfigurationTest, RestartedManagerEvictsNoCurrentCopy) {
   world_.run_for(10s);
   ASSERT_TRUE(manager.manager->is_leader());
   EXPECT_EQ(get_node_status().config.replicas[2].address, get_replica(2).address);
+}
+
+TEST_F(SingleConfigurationTest, EmptiedManagerEvictsNoCurrentCopy) {
+  replace_in_partition();
+  get_replica(0).kill();
+  get_manager().kill();
+  // The partition still holds the messages with the replacement.
+  world_.get_network().set_message_editor([](const MessageEvent&) { return std::vector<Bytes>(); });
+  world_.get_network().heal_partitions();
+  world_.run_for(1s);
+  world_.get_network().set_message_editor({});
+  restart_on_snapshot(get_manager(), {});
+  replace_client();
+  increment_counter();
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) machine->kill();
+  for (TestMachine* machine : {&get_manager(), &get_replica(0)}) start_machine(*machine);
+  world_.run_for(10s);
+  ASSERT_TRUE(get_manager().manager->is_leader());
+  EXPECT_KNOWN_BUG("GX8",
+                   EXPECT_EQ(get_node_status().config.replicas[2].address, get_replica(2).address));
 }
 
 TEST_F(SingleConfigurationTest, ManagerLeadsAfterAMoveThatOneOfTwoReplicasHasStored) {
@@ -464,10 +485,11 @@ class RebuiltManagerHostTest : public SingleConfigurationTest {
     return std::make_unique<RenamingNetwork>(inner, "manager:1", names.manager);
   }
 
-  // Starts the server of `former` on an empty disk.
-  TestMachine& start_successor(const TestMachine& former, const std::string& host_name) {
+  TestMachine& start_successor(const TestMachine& former, const std::string& host_name,
+                               const SimulatedDisk::Snapshot& disk) {
     names_[host_name] = kRebuiltNames;
     TestMachine& machine = add_machine(host_name, former.node_id);
+    machine.disk.restore_snapshot(disk);
     machine.process = std::make_unique<SimulatedProcess>(world_, host_name);
     machine.mount = machine.disk.mount(*machine.process);
     machine.network = create_network(*machine.process);
@@ -486,6 +508,30 @@ class RebuiltManagerHostTest : public SingleConfigurationTest {
     return machine;
   }
 
+  // Afterwards replica 1 and the new machine serve, and replica 0 reaches only the former machine.
+  void split_after_rebuild(bool copies_directory) {
+    start_cluster(3, 2);
+    increment_counter();
+    ASSERT_TRUE(get_replica(0).get_status().is_serving);
+    // Node 1 stays with the former manager, and proves to it that no move has replaced it.
+    get_replica(2).kill();
+    partition_machines({&get_manager()}, {&get_replica(0), &get_replica(1)});
+    for (const size_t index : {0, 1}) names_[get_replica(index).address] = kRebuiltNames;
+    const TestMachine& manager = start_successor(get_manager(), kRebuiltNames.manager, {});
+    const TestMachine& rebuilt = start_successor(
+        get_replica(2), kRebuiltNames.replica,
+        copies_directory ? get_replica(2).disk.take_snapshot() : SimulatedDisk::Snapshot());
+    ASSERT_TRUE(becomes_voter(rebuilt));
+    world_.run_for(1s);
+
+    world_.get_network().heal_partitions();
+    names_[get_replica(0).address] = {};
+    partition_machines({&get_replica(0)}, {&get_replica(1), &rebuilt, &manager});
+    start_machine(get_replica(2));
+    wait_until(
+        [&] { return get_replica(1).get_status().is_serving || rebuilt.get_status().is_serving; });
+  }
+
   const Names kRebuiltNames{"rebuilt:1", "rebuilt-manager:1"};
   // By host name.
   std::map<std::string, Names> names_;
@@ -494,25 +540,14 @@ class RebuiltManagerHostTest : public SingleConfigurationTest {
 
 SAFETY_RULE_TEST_F(RebuiltManagerHostTest, FormerDirectoryGivesNoSecondMajority,
                    SafetyRule::kDirectoryGenerations) {
-  start_cluster(3, 2);
-  increment_counter();
-  ASSERT_TRUE(get_replica(0).get_status().is_serving);
-  // Node 1 stays with the former manager, and proves to it that no move has replaced it.
-  get_replica(2).kill();
-  partition_machines({&get_manager()}, {&get_replica(0), &get_replica(1)});
-  for (const size_t index : {0, 1}) names_[get_replica(index).address] = kRebuiltNames;
-  const TestMachine& manager = start_successor(get_manager(), kRebuiltNames.manager);
-  const TestMachine& rebuilt = start_successor(get_replica(2), kRebuiltNames.replica);
-  ASSERT_TRUE(becomes_voter(rebuilt));
-  world_.run_for(1s);
-
-  world_.get_network().heal_partitions();
-  names_[get_replica(0).address] = {};
-  partition_machines({&get_replica(0)}, {&get_replica(1), &rebuilt, &manager});
-  start_machine(get_replica(2));
-  wait_until(
-      [&] { return get_replica(1).get_status().is_serving || rebuilt.get_status().is_serving; });
+  split_after_rebuild(/*copies_directory=*/false);
   EXPECT_FALSE(becomes_voter(get_replica(2)));
+}
+
+TEST_F(RebuiltManagerHostTest, CopiedDirectoryGivesNoSecondMajority) {
+  split_after_rebuild(/*copies_directory=*/true);
+  const bool has_second_majority = becomes_voter(get_replica(2));
+  EXPECT_KNOWN_BUG("QY2", EXPECT_FALSE(has_second_majority));
 }
 
 TEST_F(SingleConfigurationTest, ReplicaKeepsTheGenerationsOfTheDirectories) {
