@@ -1,4 +1,4 @@
-# ETCD3: on etcd, a replaced leader that keeps half of the nodes stays the leader (open)
+# ETCD3: on etcd, a replaced leader that kept half of the nodes stayed the leader
 
 **Found by** an independent model-run check of the fix of [ETCD2](ETCD2.md). That fix reopened this part of [REDO1](REDO1.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** That half no longer connects to the old address, and a standby takes over only with more nodes than the leader.
 
-**Fix.** None was tried. The leader could store its address in etcd, and a standby that has it in `former_addresses` could take over at once.
+**Fix.** The leader stores its address in etcd. A standby whose file has it in `former_addresses` takes over at the first request of a replica. A request now also outlasts a takeover that has lost against the leader's renewal.
 
-**Test.** `ReplacementTakesOverFromTheLeaderThatItReplaces`, an expected failure.
+**Cost.** None.
+
+**Test.** `ReplacementTakesOverFromTheLeaderThatItReplaces`.

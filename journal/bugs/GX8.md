@@ -10,6 +10,8 @@
 
 **Rejected.** Storing the withdrawal as a move back. It would outrank the replacement in a merge, also one that later managers have decided.
 
-**Cost.** A leader that hears of an undecided replacement before it has a majority of voters still adopts it. The old replica then keeps its data, but has no vote.
+The managers also store that they have had a majority of voters since their last move, and then drop each replacement from before that move, also after a restart.
 
-**Test.** `SingleConfigurationTest.UnsyncedReplacementEvictsNoCurrentCopy` and `UndecidedReplacementIsWithdrawnIfTheOldReplicaRuns`.
+**Still open.** Managers that have lost their state adopt an undecided replacement if they hear of it before a majority of voters. The reporting replica has the same disk as after a decided one, which must survive the loss of the managers' state. The old replica then keeps its data, but has no vote.
+
+**Test.** `SingleConfigurationTest.UnsyncedReplacementEvictsNoCurrentCopy`, `RestartedManagerEvictsNoCurrentCopy` and `UndecidedReplacementIsWithdrawnIfTheOldReplicaRuns`; `verification/membership.pml`. `EmptiedManagerEvictsNoCurrentCopy` is an expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** Both proofs of a complete survivor assume that these managers have issued every later ballot. A move needs only a majority of each node, so the old manager does not learn of it.
 
-**Fix.** Without etcd, the proofs need half of the copies of some node, of which one would have stored the move. A salvage also ignores the final LSNs of a manager that the merged membership does not list. The rule only removes quorums, so `verification/restart.pml` is unchanged.
+**Fix.** Without etcd, the proofs need half of the copies of some node, of which one would have stored the move. A salvage also ignores the final LSNs of a manager that the merged membership does not list. `verification/restart.pml` checks the rule with `MOVE`, also against [KZ1](KZ1.md).
 
 **Rejected.** Accepting a survivor that has kept running. A partition hides the move from it too.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The managers issue and store a generation for each process. They admit only the latest, and a primary accepts no earlier one than it has seen. A replica without a record votes only once the remaining replicas know its generation. A voter with a generation that a quorum has not known counts as restarted, since that quorum may have counted its predecessor.
 
-**Still open (QY2).** If the rebuilt host also has a built-in manager, its two processes can each complete a majority of the managers. Each leader then issues its own generations. `test_former_manager_gives_a_node_no_second_majority` shows it.
+[QY2](QY2.md) has the case in which the rebuilt host also has a built-in manager.
 
 **Rejected.** Ending the earlier process. A delayed registration of a dead process could then end its live successor.
 

@@ -194,7 +194,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [DONE3](DONE3.md) | `replace` could leave a node without a quorum while a replica aborted an import |
 | [ELECT1](ELECT1.md) | a deposed manager refused a valid `replace` |
 | [ETCD2](ETCD2.md) | on etcd, a cut-off standby took the leadership from a leader with more replicas |
-| [ETCD3](ETCD3.md) | on etcd, a replaced leader that keeps half of the nodes stays the leader (*open*) |
+| [ETCD3](ETCD3.md) | on etcd, a replaced leader that keeps half of the nodes stays the leader |
 | [GROW1](GROW1.md) | the failure log grows without bound (*open*) |
 | [KB31](KB31.md) | a replaced only manager led again after a restart |
 | [LATE3](LATE3.md) | a manager that moved in a stopped cluster still got a former address |
@@ -236,12 +236,19 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [OZ3](OZ3.md) | `release` accepted a copy once the source had another path |
 | [LZ4](LZ4.md) | `release` accepts a copy at the replica's first path (*open*) |
 | [UP1](UP1.md) | `up` could return before the first election |
-| [LY3](LY3.md) | `status --check` passes with a broken link between two standby managers (*open*) |
-| [QY3](QY3.md) | a withdrawn replacement takes effect after a restart (*open*) |
+| [LY3](LY3.md) | `status --check` passes with a broken link between two standby managers |
+| [QY3](QY3.md) | a withdrawn replacement takes effect after a restart |
 | [GX5](GX5.md) | a node that was restored from a salvage restarted without any witness |
 | [RX6](RX6.md) | a replacement that had failed to sync gave a node two serving majorities |
 | [GX8](GX8.md) | a failed replacement took effect later, and evicted the only current copy |
 | [PD13](PD13.md) | a rebuilt host and its former machine both voted |
+| [QY2](QY2.md) | a rebuilt host with a manager let two sides commit (*partly open*) |
+| [WIT7](WIT7.md) | a client behind silent servers missed the poll of a restart (*partly open*) |
+| [GX9](GX9.md) | after a failed move of the only manager, no manager could run |
+| [KZ1](KZ1.md) | a reverted copy proved a replaced manager current |
+| [KZ2](KZ2.md) | a replaced sole manager confirmed its old membership |
+| [OZ5](OZ5.md) | `status --check` passed although no standby manager reached a replica |
+| [RZ1](RZ1.md) | a node waited after its new primary had lost the manager link |
 | [RX2](RX2.md) | a replaced manager gave a deposed primary a majority |
 | [RX7](RX7.md) | a replaced replica of two served its old bytes |
 | [EXCL1](EXCL1.md) | reverted managers restored an exclusion |

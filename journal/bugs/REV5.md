@@ -8,7 +8,9 @@
 
 **Fix.** One rule for all three answers of a follower: a receipt carries the ballot tag that the follower publishes when the receipt is sent, and the primary ignores it unless it knows that tag. That covers receipts for batches too. A follower without a tag gets no journal.
 
-**Open.** A revert of the primary's memory within `primary_timeout` changes no tag (KB7(e)). That needs log positions in the confirmations.
+**A revert of the primary's memory within `primary_timeout`** changes no tag (KB7(e)). Each `Append` therefore has a sequence number, and after a repeated one neither the follower nor its proxy answers. A receipt also returns the LSN that the primary had sent before the read round, which exposes one that was in flight (`ReadRoundOfARevertedPrimaryGetsNoReceipt`, `FollowerLeavesAPrimaryThatRepeatsAnAppend`). That costs about 4 bytes per `Append` and 8 per receipt.
+
+**Open.** A client's proxy still confirms such a primary's reads by the tags, until its next message reaches the followers (`TagsConfirmNoReadOfAPrimaryThatLacksARecord`, an expected failure).
 
 **Cost.** 8 bytes per receipt. After a follower has lost its primary, receipts count again from its next own answer.
 

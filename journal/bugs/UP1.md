@@ -8,4 +8,6 @@
 
 **Cost.** None.
 
-**Test.** None forces the race.
+**The same function** also waited to the timeout on a host with a majority of another node than node 0, although only node 0 confirms the managers of a new cluster. It now uses that rule.
+
+**Test.** `OnlyNode0ConfirmsANewClusterAndALeaderNeedsNoConfirmation` and `test_first_up_succeeds_with_a_majority_of_another_node_than_node_0`.

@@ -20,7 +20,7 @@
 
 **Cause.** The client's witness link had ended with the replica, and its next attempt can take 2.25 s. The leader waited for clients only after its first replica.
 
-**Fix.** Every poll of the clients starts 2.65 s after the node's last replica has registered. A witness link returns to the replica that answered last on every other attempt. If that host was silent too, a client behind several silent servers can still miss the poll (WIT7).
+**Fix.** Every poll of the clients starts 2.65 s after the node's last replica has registered. A witness link returns to the replica that answered last on every other attempt. If that host was silent too, a client behind several silent servers could still miss the poll ([WIT7](WIT7.md)).
 
 **Rejected.** Waiting only if the leader knows of a witness link: a client that has just lost the manager has none yet.
 

@@ -1,0 +1,19 @@
+# WIT7: a client behind silent servers missed the poll of a restart (partly open)
+
+**Found by** a review of the fix of [WIT1](WIT1.md).
+
+**How it showed.** A client reached only a sole replica, which lost power and returned on an old disk. The client was trying eight silent servers in turn, and the node served old bytes.
+
+**Cause.** The restart waited for one attempt of 2.25 s, and a client could need one per server.
+
+**Fix.** After 2.25 s without contact to the leader, a client tries all replicas in parallel, or with more than 32 replicas all hosts, up to 128 at a time. The restart waits for as many attempts as that takes.
+A replica now tells the client whether it reaches the leader, and keeps the connection, so an outage of the managers causes one handshake per connection and 30 s.
+
+**Rejected.** Waiting one attempt per server, which is 22 minutes with 600 replicas. Noticing a silent manager sooner: with a heartbeat every 1 or 1.5 s, or a timeout of 250 or 500 ms, hundreds of 4,000 clients left the busy manager of `OnePollFindsTheWitnessAmongThousandsOfClients`.
+
+**Still open.** With more than 32 replicas, the replicas of one host are tried in turn. A connection to the leader that falls silent in the last 3.5 s before the poll also makes a client miss it.
+No wait removes that interval, but 0.85 s of it precede the registration of the last replica, which a wait of 3.9 s would cover.
+
+**Cost.** Up to 128 more connections per client while it reaches no leader. 2.25 s more per restart for each further 128 hosts.
+
+**Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss` and `ClientBehindManySilentHostsIsAsked`. `ClientReachesTheOnlyAnsweringReplicaOfAHost` is an expected failure.
