@@ -245,6 +245,8 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [QY2](QY2.md) | a rebuilt host with a manager let two sides commit (*partly open*) |
 | [WIT7](WIT7.md) | a client behind silent servers missed the poll of a restart (*partly open*) |
 | [GX9](GX9.md) | after a failed move of the only manager, no manager could run |
+| [CZ5](CZ5.md) | a replica's own delayed registration superseded it |
+| [OZ6](OZ6.md) | without a leader, `status` ignored the nodes that an older file lacked |
 | [KZ1](KZ1.md) | a reverted copy proved a replaced manager current |
 | [KZ2](KZ2.md) | a replaced sole manager confirmed its old membership |
 | [OZ5](OZ5.md) | `status --check` passed although no standby manager reached a replica |

@@ -58,6 +58,7 @@ enum class SafetyRule : uint8_t {
   kReplicaGenerations,    // Of the processes at one address, only the latest counts.
   kDirectoryGenerations,  // Another directory counts only once the replicas have stored that.
   kManagerGenerations,    // The same for the directories of the built-in managers.
+  kLiveRegistration,      // Only a process that still answers supersedes an attached one.
   kFinishedMove,          // No replica is promoted between the swap and the end of a move.
   kPairedLearner,      // A learner replaces a replica only while the primary counts the two as one.
   kSyncedMembership,   // A change succeeds only once a majority of each affected node has it.

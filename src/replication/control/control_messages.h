@@ -78,10 +78,13 @@ struct Report {
   std::vector<Generation> generations;
   // `highest` has only what is synced.
   DirectoryGenerations directory_generations;
+  // Random, and the same in all reports of a process.
+  uint64_t process_id = 0;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
                 reaches_follower_majority, last_position, persisted_position, checked_positions,
                 conflict_lsn, watermark_lsn, answering_manager_count, exclusion, lacks_image,
-                awaits_confirmation, round, generation, generations, directory_generations)
+                awaits_confirmation, round, generation, generations, directory_generations,
+                process_id)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.

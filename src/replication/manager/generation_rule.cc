@@ -9,8 +9,8 @@ namespace {
 constexpr int kRandomBitCount = 24;
 constexpr uint64_t kRandomMask = (uint64_t{1} << kRandomBitCount) - 1;
 
-uint64_t draw_higher_number(uint64_t number, Scheduler& scheduler) {
-  return (number | kRandomMask) + 1 + (scheduler.generate_random() & kRandomMask);
+uint64_t make_higher_number(uint64_t number, uint64_t random_bits) {
+  return (number | kRandomMask) + 1 + (random_bits & kRandomMask);
 }
 
 }  // namespace
@@ -28,10 +28,13 @@ bool adopt_generations(NodeId node_id, const Report& report, StateKeeper& keeper
 }
 
 Generation assign_generation(NodeId node_id, size_t replica_index, const Report& report,
-                             bool is_attached, Scheduler& scheduler, StateKeeper& keeper) {
+                             bool is_attached, StateKeeper& keeper) {
   const Generation latest = get_generation(node_id, replica_index, keeper);
-  if (latest.process != 0 &&
-      (report.generation == latest || !is_rule_enabled(SafetyRule::kReplicaGenerations))) {
+  // A process may have registered on several connections before it got its generation.
+  const bool is_early_report = report.generation.process == 0 &&
+                               (latest.process & kRandomMask) == (report.process_id & kRandomMask);
+  if (latest.process != 0 && (report.generation == latest || is_early_report ||
+                              !is_rule_enabled(SafetyRule::kReplicaGenerations))) {
     return latest;
   }
   const bool has_restarted = report.awaits_confirmation && !is_voter(report.status);
@@ -44,8 +47,10 @@ Generation assign_generation(NodeId node_id, size_t replica_index, const Report&
   std::vector<Generation>& generations = keeper.modify_state().ballots[node_id].generations;
   generations.resize(std::max(generations.size(), replica_index + 1));
   return generations[replica_index] = {
-             keeps_directory ? latest.directory : draw_higher_number(latest.directory, scheduler),
-             draw_higher_number(latest.process, scheduler)};
+             keeps_directory
+                 ? latest.directory
+                 : make_higher_number(latest.directory, report.process_id >> kRandomBitCount),
+             make_higher_number(latest.process, report.process_id)};
 }
 
 }  // namespace minitx

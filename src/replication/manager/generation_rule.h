@@ -16,6 +16,6 @@ bool adopt_generations(NodeId node_id, const Report& report, StateKeeper& keeper
 // process. Returns an empty one if a later process has superseded it. `is_attached`: some process
 // with that address is attached.
 Generation assign_generation(NodeId node_id, size_t replica_index, const Report& report,
-                             bool is_attached, Scheduler& scheduler, StateKeeper& keeper);
+                             bool is_attached, StateKeeper& keeper);
 
 }  // namespace minitx

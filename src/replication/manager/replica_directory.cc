@@ -141,8 +141,11 @@ void ReplicaDirectory::send_probe(uint64_t probe_id, size_t max_node_count) {
 }
 
 bool ReplicaDirectory::handle_message(SessionId id, const SubscriptionProbe& probe) {
-  const Session& session = sessions_.at(id);
-  if (!session.replica_index) return false;
+  Session& session = sessions_.at(id);
+  if (!session.replica_index) {
+    if (!std::exchange(session.has_answered_probe, true)) schedule_admission(id);
+    return true;
+  }
   if (supervisors_[session.hello.node_id].record_probe_answer(*session.replica_index,
                                                               probe.refresh_id)) {
     succession_check_.confirm_probe(probe.refresh_id);
@@ -376,6 +379,11 @@ void ReplicaDirectory::schedule_admission(SessionId id) {
         std::ranges::find(replicas, session.registration->address, &ReplicaConfig::address) -
         replicas.begin();
     if (index < replicas.size()) {
+      // The registration may be a delayed one of a dead process, or on an abandoned connection.
+      if (session.report->generation.process == 0 && is_attached(node_id, index) &&
+          !session.has_answered_probe && is_rule_enabled(SafetyRule::kLiveRegistration)) {
+        return session.channel.send(SubscriptionProbe{});
+      }
       // A quorum that has not known this voter may have counted an earlier process in its place.
       const bool is_unknown_voter =
           is_voter(session.report->status) && node_id < supervisors_.size() &&
@@ -383,10 +391,10 @@ void ReplicaDirectory::schedule_admission(SessionId id) {
           get_generation(node_id, index, keeper_).process != 0 &&
           session.report->generation > get_generation(node_id, index, keeper_);
       close_superseded_sessions(id, *session.report);
-      session.generation =
-          is_unknown_voter ? Generation{}
-                           : assign_generation(node_id, index, *session.report,
-                                               is_attached(node_id, index), scheduler_, keeper_);
+      session.generation = is_unknown_voter
+                               ? Generation{}
+                               : assign_generation(node_id, index, *session.report,
+                                                   is_attached(node_id, index), keeper_);
     }
   }
   // A deposed leader must not give a restarted replica an old ballot (S14).

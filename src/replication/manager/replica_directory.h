@@ -76,6 +76,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
     Hello hello;
     std::optional<Registration> registration;
     bool awaits_replica_state = false;
+    bool has_answered_probe = false;
     uint64_t synced_membership_version = 0;
     // Empty if the replica is no member, or is superseded.
     Generation generation;

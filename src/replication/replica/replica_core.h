@@ -183,6 +183,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   PersistenceProver prover_{config_};
   LocalCopy copy_;
   Follower follower_;
+  const uint64_t process_id_ = follower_.get_incarnation();
   std::unique_ptr<Primary> primary_;
   bool has_reported_end_lsn_ = false;
   std::unique_ptr<Participant> participant_;

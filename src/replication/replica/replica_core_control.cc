@@ -360,6 +360,7 @@ Report ReplicaCore::create_report() {
   report.round = round_;
   report.generation = follower_.get_generation();
   report.generations = generations_;
+  report.process_id = process_id_;
   report.directory_generations = get_directory_generations();
   // A directory with foreign files stores nothing, and its next process needs a new generation.
   if (!copy_.has_foreign_files())

@@ -361,6 +361,69 @@ TEST_F(SingleConfigurationTest, ExclusionCountsOnlyOnceBothOtherReplicasKnowIt) 
   EXPECT_FALSE(is_known_as_excluded(statuses, 1));
 }
 
+// Replays the first messages of a registration of replica 1, as TCP does after a partition.
+class DelayedRegistrationTest : public SingleConfigurationTest {
+ protected:
+  void record_registration() {
+    start_cluster(3, 2);
+    increment_counter();
+    world_.get_network().add_observer([this](const MessageEvent& event) {
+      const bool is_complete =
+          !messages_.empty() && get_message_type(messages_.back()) == Report::kType;
+      if (event.is_delivery || is_complete || event.source_host != get_replica(1).address ||
+          event.destination_host != get_manager().address) {
+        return;
+      }
+      if (const auto hello = decode_message<Hello>(event.data); hello) messages_.clear();
+      if (!messages_.empty() || decode_message<Hello>(event.data))
+        messages_.emplace_back(event.data);
+    });
+    restart_replica();
+  }
+
+  void restart_replica() {
+    get_replica(1).kill();
+    start_machine(get_replica(1));
+    ASSERT_TRUE(becomes_voter(get_replica(1)));
+    world_.run_for(1s);
+  }
+
+  void expect_no_lost_vote(bool answers_probe) {
+    MessageChannel channel([](ByteView) { return true; }, [] {});
+    channel.connect(client_process_, get_manager().address);
+    for (const Bytes& message : messages_) channel.send_encoded(message);
+    if (answers_probe) channel.send(SubscriptionProbe{});
+    world_.run_for(100ms);
+    channel.close();
+    EXPECT_FALSE(world_.run_until(
+        [&] { return get_replica(1).get_status().role != ReplicaRole::kFollower; }, 1s));
+    EXPECT_EQ(superseded_count_, 0);
+  }
+
+  void count_superseded_messages() {
+    world_.get_network().add_observer([this](const MessageEvent& event) {
+      superseded_count_ += get_message_type(event.data) == Superseded::kType;
+    });
+  }
+
+  std::vector<Bytes> messages_;
+  size_t superseded_count_ = 0;
+};
+
+TEST_F(DelayedRegistrationTest, ProcessDoesNotSupersedeItself) {
+  record_registration();
+  count_superseded_messages();
+  expect_no_lost_vote(/*answers_probe=*/true);
+}
+
+SAFETY_RULE_TEST_F(DelayedRegistrationTest, DeadProcessDoesNotSupersedeItsSuccessor,
+                   SafetyRule::kLiveRegistration) {
+  record_registration();
+  restart_replica();
+  count_superseded_messages();
+  expect_no_lost_vote(/*answers_probe=*/false);
+}
+
 // Translates one address, like the name server of a host.
 class RenamingNetwork final : public Network {
  public:
