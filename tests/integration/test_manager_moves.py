@@ -138,6 +138,15 @@ def test_replaced_only_manager_exits_when_it_restarts(cluster, hosts):
     assert result.returncode == 2 and "has been replaced" in result.stderr
 
 
+def test_status_without_a_leader_reports_a_node_that_the_file_lacks(cluster):
+    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    cluster.run("add-nodes", "--nodes", 1)
+    cluster.wait_until_healthy()
+    cluster.stop("--node", 2, "--kill")
+    cluster.stop("--manager", 0, "--kill")
+    assert "/3 nodes available" in run_minitx("status", "--cluster", old_file, check=False).stdout
+
+
 def test_status_reports_a_node_that_a_reverted_manager_lacks(cluster):
     manager_directory = cluster.directory / "data" / "manager-0"
     cluster.stop()

@@ -223,8 +223,24 @@ ClusterReport AdministrationClient::get_cluster_report() {
   return report;
 }
 
+bool AdministrationClient::update_nodes_without_leader(const ClusterReport& report) {
+  std::set<std::string> down_addresses;
+  for (const NodeStatus& node : report.status.nodes) {
+    for (size_t index = 0; index < node.replicas.size(); ++index) {
+      if (node.replicas[index].role != ReplicaRole::kDown) continue;
+      down_addresses.insert(node.config.replicas[index].address);
+    }
+  }
+  const std::vector<NodeConfig> old_nodes = config_.nodes;
+  const size_t node_count = survey_replicas(std::move(down_addresses)).membership.nodes.size();
+  // As under a leader, a planned node counts only if cluster.toml lists it.
+  config_.nodes.resize(std::min(config_.nodes.size(), std::max(old_nodes.size(), node_count)));
+  return encode(config_.nodes) != encode(old_nodes);
+}
+
 ClusterReport AdministrationClient::get_availability_report() {
   ClusterReport report = get_cluster_report();
+  if (!report.has_leader() && update_nodes_without_leader(report)) report = get_cluster_report();
   std::vector<NodeId> node_ids;
   std::vector<std::pair<NodeId, std::string>> targets;
   for (NodeId node_id = 0; node_id < report.status.nodes.size() && report.has_leader(); ++node_id) {
@@ -376,9 +392,9 @@ Status AdministrationClient::reconfigure_managers(const SetManagers& request) {
       .status();
 }
 
-ReplicaSurvey AdministrationClient::survey_replicas() {
+ReplicaSurvey AdministrationClient::survey_replicas(std::set<std::string> skipped_addresses) {
   ReplicaSurvey survey;
-  std::set<std::string> queried_addresses;
+  std::set<std::string> queried_addresses = std::move(skipped_addresses);
   std::set<uint64_t> merged_digests;
   // An answer can name further replicas.
   while (true) {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -89,7 +90,7 @@ class AdministrationClient {
   // Replaces one of several managers that do not use etcd. Retries while none leads.
   Status reconfigure_managers(const SetManagers& request);
   // Needs no manager. Also brings the nodes of get_config() up to date.
-  ReplicaSurvey survey_replicas();
+  ReplicaSurvey survey_replicas(std::set<std::string> skipped_addresses = {});
   // Returns the answers of all replicas by address. One that has not synced the list has
   // ReplicaRole::kDown.
   std::map<std::string, ReplicaStatus> announce_managers(const SetManagers& request);
@@ -112,6 +113,8 @@ class AdministrationClient {
 
   std::vector<ReplicaStatus> call_replicas(
       const std::vector<std::pair<NodeId, std::string>>& node_ids_and_addresses, ByteView request);
+  // Takes the nodes from the replicas that answer in `report`. Returns whether they have changed.
+  bool update_nodes_without_leader(const ClusterReport& report);
   void check_manager_disks(ClusterReport& report);
   void probe_follower_links(ClusterReport& report);
   void discover_managers();
