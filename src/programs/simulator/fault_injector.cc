@@ -205,7 +205,12 @@ void FaultInjector::inject_fault(FaultKind kind) {
       wait_until_faults_end();
       return revert_node_disks(state_, cluster_, clients_, target_node_id_);
     case FaultKind::kReplaceReplica:
-      return replace_replica();
+      if (has_recovered_membership()) replace_replica(draw_replica(), /*may_crash=*/true);
+      return;
+    case FaultKind::kStallReplacement:
+      return stall_replacement();
+    case FaultKind::kDuplicateReplica:
+      return duplicate_replica();
     case FaultKind::kEnlargeNode:
       return enlarge_node();
     case FaultKind::kStepWallClock:

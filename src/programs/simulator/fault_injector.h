@@ -75,6 +75,10 @@ class FaultInjector {
                                        const std::vector<Host*>& candidates) const;
   void fail_proxy(bool may_include_machine);
 
+  // In fault_injector_voters.cc.
+  void stall_replacement();
+  void duplicate_replica();
+
   void move_manager();
   void interrupt_shared_store();
   void block_links(const std::vector<Host*>& side, const std::vector<Host*>& other_side,
@@ -93,7 +97,7 @@ class FaultInjector {
   bool may_lose_disk(const ReplicaHost& host);
   SimulatedDisk::Snapshot draw_unrelated_disk(const ReplicaHost& host);
   void damage_disk(FaultKind kind);
-  void replace_replica();
+  void replace_replica(ReplicaHost& host, bool may_crash);
   void move_sole_replica(ReplicaHost& host, const ReplaceReplica& move);
   void enlarge_node();
   void step_wall_clock();
@@ -114,6 +118,7 @@ class FaultInjector {
   // Successive faults tend to hit the same node.
   NodeId target_node_id_ = 0;
   uint64_t enlargement_count_ = 0;
+  uint64_t duplicate_count_ = 0;
 };
 
 }  // namespace minitx::simulator

@@ -255,9 +255,7 @@ void FaultInjector::damage_disk(FaultKind kind) {
 }
 
 // The old replica may run on until the change is confirmed, as when it was only believed dead.
-void FaultInjector::replace_replica() {
-  if (!has_recovered_membership()) return;
-  ReplicaHost& host = draw_replica();
+void FaultInjector::replace_replica(ReplicaHost& host, bool may_crash) {
   const bool loses_disk = may_lose_disk(host);
   if (!loses_disk && state_.scenario.replica_count > 1) return;
   if (!loses_disk && !administrator_.is_idle()) return;
@@ -267,7 +265,7 @@ void FaultInjector::replace_replica() {
   ++host.active_fault_count;
   ++active_fault_count_;
   cluster_.update_impairments();
-  if (!loses_disk || random_.draw_chance(0.5)) host.crash(draw_crash_kind());
+  if (!loses_disk || (may_crash && random_.draw_chance(0.5))) host.crash(draw_crash_kind());
 
   ReplaceReplica request{host.get_node_id(), host.get_address()};
   request.new_replica.address = host.get_address(1);

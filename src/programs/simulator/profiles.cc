@@ -187,6 +187,16 @@ void stress_membership(Scenario& scenario, Random& random) {
                           kCutManagers, kCrashReplica,   kPauseClient};
 }
 
+// I2: undecided and withdrawn replacements, and two machines at one address, among restarts.
+void stress_voters(Scenario& scenario, Random& random) {
+  scenario.node_count = random.draw_choice({1, 1, 2});
+  scenario.replica_count = random.draw_choice({3, 3, 3, 5});
+  scenario.replica.exclusion_delay = random.draw_choice<Duration>({20ms, 200ms});
+  scenario.fault_count = 8;
+  scenario.fault_kinds = {kStallReplacement, kDuplicateReplica, kDuplicateReplica, kCrashReplica,
+                          kCrashCluster,     kCrashManager,     kIsolateHost};
+}
+
 // The managers lose their state, after membership changes and among restarts in any order.
 void stress_manager_state(Scenario& scenario, Random& random) {
   scenario.node_count = random.draw_choice({1, 2, 2, 3});
@@ -283,6 +293,7 @@ const std::map<std::string, Profile>& get_profiles() {
       {"backup", stress_backup},
       {"disk_loss", stress_disk_loss},
       {"diverged_history", stress_diverged_history},
+      {"voters", stress_voters},
   };
   return profiles;
 }

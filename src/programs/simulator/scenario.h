@@ -54,6 +54,8 @@ enum class FaultKind : uint8_t {
   kForgetChange,  // Power fails and the managers lose their state, just after a confirmation.
   kLoseDisks,  // Absent, destroyed, empty and reverted ones together, often with a power failure.
   kDivergeHistory,  // A replica returns with a history that a revert of the cluster has abandoned.
+  kStallReplacement,  // Another replica's disk stalls until the replacement has been withdrawn.
+  kDuplicateReplica,  // A second machine with an empty disk registers under a replica's address.
 };
 // The kinds that apply to every scenario.
 inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kStepWallClock) + 1;
