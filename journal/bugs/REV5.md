@@ -10,7 +10,9 @@
 
 **A revert of the primary's memory within `primary_timeout`** changes no tag (KB7(e)). Each `Append` therefore has a sequence number, and after a repeated one neither the follower nor its proxy answers. A receipt also returns the LSN that the primary had sent before the read round, which exposes one that was in flight (`ReadRoundOfARevertedPrimaryGetsNoReceipt`, `FollowerLeavesAPrimaryThatRepeatsAnAppend`). That costs about 4 bytes per `Append` and 8 per receipt.
 
-**Open.** A client's proxy still confirms such a primary's reads by the tags, until its next message reaches the followers (`TagsConfirmNoReadOfAPrimaryThatLacksARecord`, an expected failure).
+**Open.** A client's proxy still confirms such a primary's reads by the tags, until its next message reaches the followers (`TagsConfirmNoReadOfAPrimaryThatLacksARecord`, an expected failure). No fix was built.
+A tag that changes with each batch would end the reads in one round trip on every node that has updates. The alternative is to publish the follower's position beside its tag, with the proxy's held batches,
+return it in each confirmation, and let the client compare it with positions in the primary's reply.
 
 **Cost.** 8 bytes per receipt. After a follower has lost its primary, receipts count again from its next own answer.
 
