@@ -90,6 +90,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [LX1](LX1.md) | a kill after a pause undid early results that were as old as the pause |
 | [LZ2](LZ2.md) | the first fix of LX1 made the lock waiters of durable updates wait for the disk |
 | [LZ3](LZ3.md) | one unreadable sector of `log.tail` stopped the replica after every start |
+| [LZ5](LZ5.md) | the first fix of LX1 kept a dead coordinator's locks while another participant's disk was frozen |
 
 ## Storage
 

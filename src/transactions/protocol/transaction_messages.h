@@ -146,7 +146,7 @@ struct Prepare {
   bool reserves_only_queue_range = false;
   // The participant may answer Verdict::kReceived, and then runs the prepare only on RunPrepare.
   bool may_defer = false;
-  // Only for statistics: the call is durable, although await_persistence is false.
+  // The call is durable, although await_persistence is false.
   bool is_durable_without_wait = false;
   MINITX_COMPACT_FIELDS(sequence, start_time, timeout_us, await_persistence, confirmation,
                         participants, items, is_update, arrival_timeout_us, vector, substitutions,

@@ -106,6 +106,30 @@ TEST_P(PausedReplicaTest, ContendedDurableUpdatesSubmitNothing) {
   }
 }
 
+// The votes of node 1 can be neither submitted nor synced.
+TEST_P(PausedReplicaTest, ResolutionNeedsNoSubmissionAndGivesNoEarlyResult) {
+  start_nodes(2);
+  const Minitransaction update = Minitransaction().write(0, 8, "a").write(1, 8, "a");
+  ASSERT_TRUE(execute(update).committed);
+  world_.run_for(2s);
+  for (TestMachine& machine : machines_) {
+    if (machine.node_id != 1) continue;
+    machine.disk.get_options().submission_latency = 1s;
+    machine.disk.get_options().sync_latency = {300ms, 300ms};
+  }
+  coordinator_->execute(session_id_, update, {Acknowledgment::kEarly},
+                        [](const TransactionResult&) {});
+  world_.run_for(2ms);
+  ASSERT_EQ(get_replica(0, 0).get_status().lock_count, 1);
+  coordinator_ = std::make_unique<Coordinator>(config_, client_process_, client_process_);
+  session_id_ = coordinator_->create_session({});
+  world_.run_for(10ms);
+  EXPECT_EQ(get_replica(0, 0).get_status().lock_count, 0);
+  const TransactionResult result =
+      execute(Minitransaction().read(0, 8, 1), {Acknowledgment::kEarly});
+  EXPECT_TRUE(result.committed && result.durable);
+}
+
 INSTANTIATE_TEST_SUITE_P(ReplicaCounts, PausedReplicaTest,
                          testing::Combine(testing::Values(1, 3), testing::Bool()));
 

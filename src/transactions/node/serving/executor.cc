@@ -240,7 +240,9 @@ VoteEvent Executor::run_request(Request& request) {
   if (blocker != nullptr) return await_locks(request, *blocker);
   const bool may_inherit =
       dependency_gate_.collect_dependencies(request, request.prepare.is_update && is_success);
-  if (may_inherit && !request.is_durable()) writer_.age_unsubmitted_points(request);
+  if (may_inherit && !request.is_durable()) {
+    writer_.age_unsubmitted_points(request.vector, request.prepare.vector);
+  }
   if (const Status loss = admission_.check_dependencies(request); !loss.ok()) {
     reply_abort(request, loss);
   } else if (!may_inherit) {

@@ -56,6 +56,8 @@ struct Request : LockOwner {
   // For kVoted. A read-only vote has LSN 0.
   Lsn vote_lsn = 0;
   bool is_sealed = false;
+  // The decision is a resolver's, which does not wait until the votes are submitted.
+  bool is_resolved = false;
 };
 
 // Makes `request` independent of the connection's buffer, if it is not yet.

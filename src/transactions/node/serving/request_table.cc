@@ -57,6 +57,7 @@ Request& RequestTable::start_request() {
   request.reads.clear();
   request.vote_lsn = 0;
   request.is_sealed = false;
+  request.is_resolved = false;
   request.is_batched = false;
   request.leader_start_time.reset();
   return request;

@@ -142,10 +142,7 @@ void Resolver::abort_request(Request& request, bool is_revocation) {
 }
 
 void Resolver::remove_resolution(const AttemptId& attempt_id, Lsn vote_lsn) {
-  if (resolutions_.erase(attempt_id) > 0) {
-    replication_waiters_.erase(vote_lsn);
-    submission_waiters_.erase(vote_lsn);
-  }
+  if (resolutions_.erase(attempt_id) > 0) replication_waiters_.erase(vote_lsn);
 }
 
 void Resolver::abort_lost_votes() {
@@ -164,15 +161,12 @@ void Resolver::abort_lost_votes() {
 }
 
 void Resolver::handle_log_progress() {
-  const auto resume_waiters = [this](absl::btree_map<Lsn, AttemptId>& waiters, Lsn lsn) {
-    while (!waiters.empty() && waiters.begin()->first <= lsn) {
-      Resolution& resolution = *resolutions_.at(waiters.begin()->second);
-      waiters.erase(waiters.begin());
-      if (!resolution.is_started) run_round(resolution);
-    }
-  };
-  resume_waiters(replication_waiters_, context_.log.get_replicated_lsn());
-  resume_waiters(submission_waiters_, context_.log.get_submitted_lsn());
+  while (!replication_waiters_.empty() &&
+         replication_waiters_.begin()->first <= context_.log.get_replicated_lsn()) {
+    Resolution& resolution = *resolutions_.at(replication_waiters_.begin()->second);
+    replication_waiters_.erase(replication_waiters_.begin());
+    if (!resolution.is_started) run_round(resolution);
+  }
 }
 
 void Resolver::sweep_votes() {
@@ -242,12 +236,7 @@ void Resolver::run_round(Resolution& resolution) {
 
   const bool is_repeat = resolution.is_started;
   if (!resolution.is_started) {
-    // The local vote counts only once it is replicated, or submitted if it is early (S12).
-    if (!vote.is_durable() && vote.vote_lsn > context_.log.get_submitted_lsn()) {
-      submission_waiters_.emplace(vote.vote_lsn, vote.get_id());
-      context_.log.request_submission(vote.vote_lsn);
-      return;
-    }
+    // The local vote counts only once it is replicated (S12).
     if (vote.vote_lsn > context_.log.get_replicated_lsn()) {
       replication_waiters_.emplace(vote.vote_lsn, vote.get_id());
       context_.log.request_replication(vote.vote_lsn);
@@ -357,6 +346,7 @@ void Resolver::finish_resolution(Resolution& resolution, const Decision& decisio
   const TimePoint now = context_.scheduler.get_time();
   context_.statistics.resolution_latency.add_sample(now - resolution.start_time.value_or(now));
   abort_waiters_of_silent_client(resolution.vote.token);
+  resolution.vote.is_resolved = true;
   if (!apply_decision(resolution.vote, decision)) {
     // The prepares refer to allocations that no vote has. Every participant that holds such a
     // reference aborts; only a client that bypasses the library can send one.
@@ -408,6 +398,7 @@ bool Resolver::handle_decision(InboundConnection& connection, Decision& decision
     decision_time_.add_sample(std::clamp(sample, kMinRoundTripTime, kMaxDecisionTime));
   } else {
     abort_waiters_of_silent_client(request->token);
+    request->is_resolved = true;
   }
   return apply_decision(*request, decision);
 }
@@ -493,7 +484,8 @@ void Resolver::answer_for_vote(Token token, Request& vote, QueryMode mode) {
     vote.is_sealed = true;
     set_unknown_verdict(context_.node_id, context_.state.get_failure_log(), *reply);
   }
-  replies_.send_reply(token, std::move(reply), {.await_submission = !vote.is_durable()});
+  replies_.send_reply(token, std::move(reply),
+                      {.await_submission = mode == QueryMode::kRevoke && !vote.is_durable()});
 }
 
 // The attempt has no request here: it has finished, or its prepare has not arrived.
@@ -502,7 +494,6 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
   const FailureLog& failure_log = context_.state.get_failure_log();
   const AttemptId& attempt_id = query.attempt_id;
   auto reply = replies_.create_reply(attempt_id, Verdict::kAborted);
-  // A vote that has committed was submitted if it was early, but an update of one node has none.
   ReplyCondition condition{.await_submission = connection.is_client()};
   if (auto outcome = connection.is_client() ? outcomes.find_client_outcome(attempt_id)
                                             : outcomes.find_peer_outcome(attempt_id)) {
@@ -526,6 +517,7 @@ void Resolver::answer_for_outcome(InboundConnection& connection, const Query& qu
     if (const auto* commit =
             context_.state.get_speculative_commits().find_commit(outcome->commit_lsn)) {
       reply->vector = commit->remote_points;
+      if (connection.is_client()) writer_.age_unsubmitted_points(reply->vector, {});
     }
     context_.get_durability().merge_point(context_.make_local_point(outcome->local_lsn),
                                           reply->vector);

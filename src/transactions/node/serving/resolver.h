@@ -98,7 +98,6 @@ class Resolver {
   absl::btree_map<AttemptId, std::unique_ptr<Resolution>> resolutions_;
   // The resolutions that start once their own vote, at the given LSN, is replicated.
   absl::btree_map<Lsn, AttemptId> replication_waiters_;
-  absl::btree_map<Lsn, AttemptId> submission_waiters_;  // The same for votes of early requests.
   // The smoothed time from a vote to its coordinator's decision.
   SmoothedDuration decision_time_;
   Timer sweep_timer_;

@@ -44,7 +44,7 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
   for (const Point& point : request.vector) {
     if (point.node_id != context_.node_id) durability.merge_point(point, record.remote_points);
   }
-  if (!request.is_durable()) record_submitted_points(record.remote_points);
+  if (!request.is_durable() && !request.is_resolved) record_submitted_points(record.remote_points);
   record.reads = request.reads;
   record.votes = std::move(votes);
   apply_modifications(request, context_.state.get_image(), record);
@@ -184,12 +184,13 @@ void StateWriter::record_submitted_points(const DependencyVector& points) {
   }
 }
 
-void StateWriter::age_unsubmitted_points(Request& request) const {
-  for (Point& point : request.vector) {
+void StateWriter::age_unsubmitted_points(DependencyVector& vector,
+                                         const DependencyVector& session_vector) const {
+  for (Point& point : vector) {
     // The points of a session come from early results.
     const bool is_submitted =
         point.node_id == context_.node_id ||
-        point.lsn <= find_point_lsn(request.prepare.vector, point.node_id) ||
+        point.lsn <= find_point_lsn(session_vector, point.node_id) ||
         (point.node_id < submitted_lsns_.size() && point.lsn <= submitted_lsns_[point.node_id]);
     if (!is_submitted) point.origin_time = kUnknownOriginTime;
   }

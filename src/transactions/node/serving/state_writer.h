@@ -43,9 +43,10 @@ class StateWriter {
 
   // Merges into `vector` the local point that a read of `accesses` depends on.
   void inherit_local_point(std::span<const Access> accesses, DependencyVector& vector);
-  // The votes of durable requests leave before they are submitted. Makes each inherited point of
-  // the early `request` that may be such a vote too old for an early result.
-  void age_unsubmitted_points(Request& request) const;
+  // The votes of durable requests and of resolutions leave before they are submitted. Makes each
+  // point of `vector` that may be such a vote too old for an early result.
+  void age_unsubmitted_points(DependencyVector& vector,
+                              const DependencyVector& session_vector) const;
   // Returns the LSN of the attempt's revocation if that is unpersisted (S3), otherwise 0.
   Lsn find_revocation_lsn(const AttemptId& attempt_id) const;
   Progress get_progress(const ProgressRequest& request) const;
