@@ -179,11 +179,13 @@ TEST_F(KernelCacheTest, AFillThatHasWaitedForAWriteRestoresNoEarlierSize) {
   cluster_.run_for(10ms);
   kernel_.has_inode_lock = false;
   get_attributes(node_id_);
-  while (!fill.reply) {
+  ASSERT_FALSE(fill.reply);
+  kernel_.raise_delay = 10ms;
+  for (int count = 0; count < 100; ++count) {
     ASSERT_EQ(kernel_.inodes[node_id_].size, 4);
-    cluster_.poll(1ms);
+    cluster_.run_for(1ms);
   }
-  EXPECT_EQ(std::get<Bytes>(*fill.reply), "onew");
+  EXPECT_EQ(std::get<Bytes>(wait_for_reply(fill)), "onew");
 }
 
 TEST_F(KernelCacheTest, AShortFillDuringARefusalCausesNoSecondRefusal) {
