@@ -6,9 +6,13 @@
 
 **Cause.** SQLite locks its database and then looks for a journal. It takes the `EIO` of that `stat` for "no journal", while its lock and descriptor on the other node keep working.
 
-**Fix.** After a lookup or a directory's `FUSE_GETATTR` has given `EIO`, reads and writes give `ENOLCK` through each descriptor on which that thread has an `fcntl` lock, until all those locks are released.
+**Fix.** After a lookup or a directory's `FUSE_GETATTR` has given `EIO` or `EINTR`, reads and writes give `ENOLCK` through each descriptor on which that thread has an `fcntl` lock, until all those locks are released.
 With `EIO`, SQLite called the database malformed. Letting such a lookup wait without a timeout was rejected, because each lock holder would then hang in an outage.
+
+The first fix omitted `EINTR`, which any signal causes after 5 s outside the mount's PID namespace (MZ8).
+
+**What remains.** From reading, SQLite would also skip its journal after `ESTALE`, or if only the `FUSE_GETATTR` of the journal itself fails.
 
 **Cost.** The rule hits any program that holds such a lock. Outside the mount's PID namespace, all callers count as one thread.
 
-**Test.** `test_sqlite_skips_no_hot_journal_after_a_lookup_has_timed_out`.
+**Tests.** `test_sqlite_skips_no_hot_journal_after_a_lookup_has_timed_out`, `AnInterruptedLookupFailsTheWritesUnderALock`.

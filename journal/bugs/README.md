@@ -627,6 +627,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [FZ5](FZ5.md) | a mount that was cut off only from the node of its record opened files without protection |
 | [FZ6](FZ6.md) | after `fallocate`, `RWF_APPEND` overwrote another mount's bytes |
 | [FZ9](FZ9.md) | an outage longer than `--timeout` made SQLite skip a hot journal |
+| [MZ9, MZ10](MZ9-MZ10.md) | two remainders of the change notices (*open*) |
 | [DEEP1](DEEP1.md) | an open directory gave `ESTALE` after a move to a path of more than 4,096 bytes |
 | [FY1](FY1.md) | beside a truncation on the same mount, a copy had the old length and only zeros |
 | [FY2](FY2.md) | a failed asynchronous write undid another mount's `fallocate` |

@@ -4,17 +4,20 @@ import contextlib
 import fcntl
 import mmap
 import os
+import signal
 import struct
+import subprocess
 import termios
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     assert_io_error, mount_file_system, open_descriptor, pause_process, repeat_in_background,
     requires_fuse, with_mount_modes,
 )
-from system_calls import read_kernel_size
+from system_calls import get_error_number, read_kernel_size
 
 pytestmark = requires_fuse
 
@@ -82,3 +85,46 @@ def test_a_write_that_waits_for_a_paused_mount_fails_at_the_timeout(single_node,
             with pause_process(mount.pid):
                 assert_io_error(os.write, writer, b"new")
             wait_until(lambda: read_kernel_size(reader) == 6, "the new size")
+
+
+def test_racing_truncating_opens_leave_no_old_size(file_paths):
+    def open_and_append(path, data):
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
+        stack.callback(os.close, descriptor)
+        os.write(descriptor, data)
+        return descriptor
+
+    wrong_count = 0
+    with ThreadPoolExecutor(2) as executor:
+        for index in range(50):
+            paths = [path.with_name(str(index)) for path in file_paths]
+            with contextlib.ExitStack() as stack:
+                descriptors = list(executor.map(open_and_append, paths, [b"data", b""]))
+                sizes = set(map(read_kernel_size, descriptors))
+                wrong_count += sizes != {os.fstat(descriptors[0]).st_size}
+    with expect_known_bug("MZ9", is_race=True):
+        assert wrong_count == 0
+
+
+def test_a_lease_delays_no_stop_of_its_mount(single_node, tmp_path):
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    with (
+        mount_file_system(single_node, left.parent) as mount,
+        mount_file_system(single_node, right.parent),
+        ThreadPoolExecutor(1) as executor,
+        contextlib.ExitStack() as stack,
+    ):
+        right.touch()
+        reader = os.open(left, os.O_RDONLY)
+        stack.callback(mount.wait, 60)
+        stack.callback(get_error_number, os.close, reader)
+        fcntl.fcntl(reader, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(reader, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        executor.submit(right.write_bytes, b"new")
+        wait_until(lambda: fcntl.fcntl(reader, fcntl.F_GETLEASE) == fcntl.F_UNLCK, "the break")
+        mount.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            mount.wait(timeout=3)
+        has_stopped = mount.returncode is not None
+    with expect_known_bug("MZ10", is_race=True):
+        assert has_stopped

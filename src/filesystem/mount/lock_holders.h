@@ -27,7 +27,7 @@ struct LockHolder {
   // The handle of the last lock request.
   HandleId handle_id = 0;
   ThreadId thread_id = kUnknownThreadId;  // Likewise.
-  // Since `grant_time`, that thread has got EIO for a path.
+  // Since `grant_time`, that thread has got EIO or EINTR for a path.
   bool has_failed_walk = false;
   // The locks that the callers know of. A request that fails after its grant can leave more.
   std::vector<fs::FileLock> reported_ranges;

@@ -34,7 +34,8 @@ void Request::send_error(int error_number) {
 }
 
 void RequestTable::send_error(Request& request, int error_number) {
-  if (request.is_walk_ && error_number == EIO && !request.has_reply() && failed_walk_handler_)
+  const bool is_unknown = error_number == EIO || error_number == EINTR;
+  if (request.is_walk_ && is_unknown && !request.has_reply() && failed_walk_handler_)
     failed_walk_handler_(request.get_caller());
   request.send_error(error_number);
 }

@@ -129,7 +129,7 @@ class RequestTable {
   // Returns when a request last failed because a node did not answer.
   Clock::Time get_last_timeout_time() const { return last_timeout_time_; }
 
-  // `handler` is called before each EIO to a request with mark_as_walk.
+  // `handler` is called before each EIO or EINTR to a request with mark_as_walk.
   void set_failed_walk_handler(std::function<void(const Caller&)> handler) {
     failed_walk_handler_ = std::move(handler);
   }

@@ -64,6 +64,22 @@ TEST_F(FileServiceTest, AMountThatNeverAcknowledgesDelaysAWriteOnlyBriefly) {
   EXPECT_EQ(get_error_number(call.reply.value_or(StatusReply{EIO})), 0);
 }
 
+TEST_F(FileServiceTest, AnInterruptedLookupFailsTheWritesUnderALock) {
+  const HandleId handle_id = open_file(node_id_, O_RDWR);
+  fs::FileLock lock = {.mode = fs::LockMode::kShared, .owner = 1};
+  run_call(server_.locks, &LockService::set_lock, node_id_, handle_id, lock, false);
+  cluster_.stopped_node_ids = {0};
+  Call& lookup = start_call(server_.lookups, &LookupService::look_up, make_name("journal"));
+  lookup.is_interrupted = true;
+  run_for(6s);
+  cluster_.stopped_node_ids.clear();
+  EXPECT_EQ(get_error_number(wait_for_reply(lookup)), EINTR);
+  EXPECT_EQ(write_file(handle_id, 0, "new"), ENOLCK);
+  lock.mode = fs::LockMode::kUnlocked;
+  run_call(server_.locks, &LockService::set_lock, node_id_, handle_id, lock, false);
+  EXPECT_EQ(write_file(handle_id, 0, "new"), 0);
+}
+
 TEST_F(FileServiceTest, AWriteAtAStaleEndOfFileFailsOnce) {
   const HandleId handle_id = open_file(node_id_, O_WRONLY);
   run_task(fs_->append(file_, "new"));
