@@ -173,7 +173,7 @@ def test_directories_adopt_their_address_and_confirm_empty_managers(released_clu
     replica = cluster.get_primary(0)
     cluster.stop()
     result = run_minitx("release", replica["data_directory"], "--to", replica["address"],
-                        check=False)
+                        "--source-gone", check=False)
     assert "already belongs to that address" in result.stderr
 
 
