@@ -88,6 +88,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [CZ4](CZ4.md) | one node's background writes let a power loss undo old early results of another |
 | [CZ6](CZ6.md) | a node's own checkpoint kept its early result unsynced beyond 200 ms |
 | [LX1](LX1.md) | a kill after a pause undid early results that were as old as the pause |
+| [LZ1](LZ1.md) | without a proxy, early results delay the failover after a kill (*open*) |
 | [LZ2](LZ2.md) | the first fix of LX1 made the lock waiters of durable updates wait for the disk |
 | [LZ3](LZ3.md) | one unreadable sector of `log.tail` stopped the replica after every start |
 | [LZ5](LZ5.md) | the first fix of LX1 kept a dead coordinator's locks while another participant's disk was frozen |

@@ -3,12 +3,15 @@
 import concurrent.futures
 import contextlib
 import os
+import select
 import signal
+import socket
 import threading
 import time
 from pathlib import Path
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import is_process_running, list_replicas, wait_until
 
 import minitx
@@ -98,3 +101,19 @@ def test_power_loss_after_a_pause_undoes_no_early_result(start_cluster, replica_
             stack.close()
             start_replicas()
         cluster.stop()
+
+
+def test_connections_close_soon_after_a_kill(start_cluster):
+    """Without a proxy, the failover starts only then."""
+    cluster = start_cluster(node_count=1, replica_count=1)
+    primary = cluster.get_primary(0)
+    host, _, port = primary["address"].rpartition(":")
+    with socket.create_connection((host, int(port))) as connection:
+        for _ in range(3):
+            cluster.run("write", 0, 0, "x", "--ack", "early")
+        start_time = time.monotonic()
+        os.kill(primary["pid"], signal.SIGKILL)
+        assert select.select([connection], [], [], 60)[0]
+        close_seconds = time.monotonic() - start_time
+    with expect_known_bug("LZ1", is_race=True):
+        assert close_seconds < 0.02
