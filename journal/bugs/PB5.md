@@ -15,3 +15,5 @@ with 4,000 mounts on one library, that is 8 million notices. A mount that may no
 **Cost.** One helper thread for each notice, whose open `inotify` reports.
 
 **Tests.** `test_a_write_of_another_mount_breaks_a_lease`, and `test_a_reader_of_another_mount_breaks_a_write_lease`, an expected failure.
+
+An independent model-run reading of the kernel found that the remainder is not forced: `check_conflicting_open` refuses a write lease while another descriptor is open, so one descriptor of the mount per open file would refuse them all. That is not built.

@@ -246,6 +246,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [PD13](PD13.md) | a rebuilt host and its former machine both voted |
 | [QY2](QY2.md) | a rebuilt host with a manager let two sides commit (*partly open*) |
 | [WIT7](WIT7.md) | a client behind silent servers missed the poll of a restart (*partly open*) |
+| [QZ1](QZ1.md) | while no manager leads, the clients' witness connections use up descriptors (*open*) |
 | [GX9](GX9.md) | after a failed move of the only manager, no manager could run |
 | [CZ5](CZ5.md) | a replica's own delayed registration superseded it |
 | [OZ6](OZ6.md) | without a leader, `status` ignored the nodes that an older file lacked |
