@@ -59,3 +59,12 @@ Independent model-run tests also reported these from reading the code. They are 
 - Lock waits that a mount has abandoned in an outage might cause a false `EDEADLK`.
 - An unprivileged mount without search permission might keep a wrong `..`.
 - Appends starved once beside another mount's truncations, and an unprivileged mount twice gave `ESTALE` for a write beside another mount's renames.
+- The completion of a manager's move ignores the nodes of the stored membership, and so might count a replaced replica.
+- A leader's confirmation of the nodes may come from another node than the one whose size is in doubt.
+- Without a leader, all clients open their further connections at the same instant, which might delay commits.
+- On etcd, a replaced manager and its successor might take over from each other every 10 s.
+- A manager's directory that is a copy of a peer's might count at once.
+- An election might wait for a stalled disk's sync of a generation although another candidate needs none. One of 12 trials still ended in the wait of [RZ1](bugs/RZ1.md).
+- An import might overwrite the old log's entries in `log.tail` just before its manifest commits.
+- `sendfile` beside truncations and `fallocate` stalls the file's calls for 2 s.
+- Any `ulimit -v` caps `max_buffer_bytes`, which might void the workarounds of PASS3 and PX7.

@@ -1,11 +1,13 @@
-# LZ4: `release` accepts a copy at the replica's first path (open)
+# LZ4: `release` accepted a copy at the replica's first path
 
 **Found by** an independent model-run test of the fix of [OZ3](OZ3.md).
 
-**How it shows.** A sole replica has moved from A to B on its host. `release` accepts a copy at A and refuses B, so two copies can serve after the move.
+**How it showed.** A sole replica had moved from A to B on its host. `release` accepted a copy at A and refused B, so two copies served after the move.
 
 **Cause.** The stored membership keeps the path of the first start.
 
-**Design, not built.** Store the path of the last start beside the directory's address, and compare that.
+**Fix.** The membership file also has the path of the last start, and `release` compares that. A directory on which only an earlier release has run is still compared with its first path.
 
-**Test.** `test_release_refuses_a_copy_at_the_first_path_of_its_source` expects the failure.
+**Cost.** One write of that file at the first start on a new path.
+
+**Test.** `test_release_refuses_a_copy_at_the_first_path_of_its_source`.

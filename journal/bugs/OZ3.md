@@ -8,7 +8,7 @@
 
 **Fix.** Without `--source-gone`, `release` accepts only the directory at that path. That also covers an unmounted source, which a test of the core had shown.
 
-**Rejected.** Storing the path of the last start misses a source that was moved or unmounted since.
+**Rejected.** Only looking for data at the path of the last start misses a source that was moved or unmounted since. [LZ4](LZ4.md) requires that path instead.
 
 **Cost.** A directory that was moved on its host before its release needs `--source-gone`; `test_only_replica_moves_with_its_files` now passes it.
 

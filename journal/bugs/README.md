@@ -236,7 +236,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [UNR1](UNR1.md) | a client refused the bytes of an enlarged node after the managers had lost their state |
 | [SX1](SX1.md) | after `release` on a copy, the old and the new host both served |
 | [OZ3](OZ3.md) | `release` accepted a copy once the source had another path |
-| [LZ4](LZ4.md) | `release` accepts a copy at the replica's first path (*open*) |
+| [LZ4](LZ4.md) | `release` accepted a copy at the replica's first path |
 | [UP1](UP1.md) | `up` could return before the first election |
 | [LY3](LY3.md) | `status --check` passes with a broken link between two standby managers |
 | [QY3](QY3.md) | a withdrawn replacement takes effect after a restart |
@@ -245,6 +245,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [GX8](GX8.md) | a failed replacement took effect later, and evicted the only current copy |
 | [PD13](PD13.md) | a rebuilt host and its former machine both voted |
 | [QY2](QY2.md) | a rebuilt host with a manager let two sides commit (*partly open*) |
+| [QZ2](QZ2.md) | an empty process that never voted takes the vote from the real directory (*open*) |
 | [WIT7](WIT7.md) | a client behind silent servers missed the poll of a restart (*partly open*) |
 | [QZ1](QZ1.md) | while no manager leads, the clients' witness connections use up descriptors (*open*) |
 | [GX9](GX9.md) | after a failed move of the only manager, no manager could run |
@@ -481,6 +482,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [FX2](FX2.md) | a second rollback freed a removed file that was still open |
 | [FX3](FX3.md) | a format succeeded although a rollback had undone a part of its erasure |
 | [FX4](FX4.md) | a paused reader of an open external file got another file's bytes |
+| [TREE1](TREE1.md) | an update of an external file could recurse until the stack overflowed |
 | [FX5](FX5.md) | the locals of a failed coroutine were destroyed after its caller had continued |
 | [FX6](FX6.md) | a truncation reported "did not commit" after it had removed 32 MiB |
 | [FX7](FX7.md) | an existing inode on an unknown node gave `ESTALE` in an outage |

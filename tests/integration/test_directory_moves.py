@@ -5,7 +5,6 @@ import shutil
 import subprocess
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import MINITX, run_minitx
 from loopback_hosts import reserve_hosts, start_on_hosts
 
@@ -71,8 +70,8 @@ def test_release_refuses_a_copy_at_the_first_path_of_its_source(start_cluster):
     source = change_data_directory(cluster)
     copy = shutil.copytree(source, cluster.directory / "node-0-0")
     result = run_minitx("release", copy, "--to", f"{reserve_hosts(1)[0]}:7500", check=False)
-    with expect_known_bug("LZ4"):
-        assert "may be a copy" in result.stderr
+    assert result.returncode != 0 and f"source_directory={source}" in result.stderr
+    run_minitx("release", source, "--to", f"{reserve_hosts(1)[0]}:7500")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace requires root")

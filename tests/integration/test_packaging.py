@@ -133,7 +133,7 @@ def test_systemd_accepts_the_units_and_never_stops_restarting_them(package_root)
         assert path.suffix != ".service" or "\nStartLimitIntervalSec=0\n" in path.read_text()
 
 
-def test_a_stop_of_the_target_waits_for_each_service_as_long_as_down(package_root):
+def test_a_stop_of_the_target_waits_for_each_service_at_least_as_long_as_down(package_root):
     """`systemctl stop` waits only for the units that are ordered after its argument."""
     service_files = list((package_root / "usr/lib/systemd/system").glob("*.service"))
     assert service_files

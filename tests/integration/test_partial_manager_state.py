@@ -49,6 +49,7 @@ def resume_deposed_primary(cluster):
     )
     result = cluster.execute_command("resume", "--without", addresses, "--disks-destroyed")
     if result.returncode != 0:
+        assert "has no intact copy" in result.stdout + result.stderr
         return None
     return cluster.run_command("read", 0, 0, 3, "--raw", "--timeout", "60s")
 

@@ -39,18 +39,20 @@ Status check_source_directory(const std::string& directory) {
                           : std::ranges::find(replicas, record.address, &ReplicaConfig::address);
   if (source == replicas.end()) return {};
   MINITX_ASSIGN_OR_RETURN(const HostAndPort address, split_address(source->address));
+  const std::string& source_directory =
+      record.data_directory.empty() ? source->data_directory : record.data_directory;
   std::error_code error;
-  // An empty source path proves nothing: its disk may be unmounted, or the replica may have served
-  // from another path since.
+  // An empty source path proves nothing: its disk may be unmounted, or the directory may have
+  // moved.
   if (is_local_host(address.host) &&
-      std::filesystem::equivalent(source->data_directory, directory, error)) {
+      std::filesystem::equivalent(source_directory, directory, error)) {
     return {};
   }
   return make_error(StatusCode::kFailedPrecondition,
                     "the directory may be a copy, whose source could still serve: directory={} "
                     "source_directory={} source_address={}. Release the source on its host. If "
                     "the source itself is now here, or no longer exists, add --source-gone",
-                    directory, source->data_directory, source->address);
+                    directory, source_directory, source->address);
 }
 
 Status release_stopped_directory(const std::string& directory, const DirectoryRelease& release) {

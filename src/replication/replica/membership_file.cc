@@ -72,7 +72,8 @@ void MembershipFile::store_membership(const Membership& membership,
     payload_ = value->payload;
     schedule_file_check();
     const MembershipRecord record = decode_membership_record(cluster_id_, *value);
-    if (record.address == address_ && !record.is_released) {
+    if (record.address == address_ && !record.is_released &&
+        record.data_directory == context_.disk.get_directory()) {
       stored_version_ = record.membership.version;
       stored_generations_ = record.generations;
     }
@@ -81,8 +82,8 @@ void MembershipFile::store_membership(const Membership& membership,
       generations != stored_generations_) {
     stored_version_ = membership.version;
     stored_generations_ = generations;
-    payload_ = encode(
-        MembershipRecord{cluster_id_, membership, address_, /*is_released=*/false, generations});
+    payload_ = encode(MembershipRecord{cluster_id_, membership, address_, /*is_released=*/false,
+                                       generations, context_.disk.get_directory()});
     file_->store(payload_);
   }
   file_->wait_until_durable(std::move(on_synced));

@@ -20,7 +20,9 @@ struct MembershipRecord {
   // `minitx release` has set `address`, and no replica has started on the directory since.
   bool is_released = false;
   DirectoryGenerations generations;
-  MINITX_FIELDS(cluster_id, membership, address, is_released, generations)
+  // The path at which a replica has last started on the directory. Empty up to release 0.5.0.
+  std::string data_directory;
+  MINITX_FIELDS(cluster_id, membership, address, is_released, generations, data_directory)
 };
 
 // These functions return no address and membership version 0 if the file is missing, damaged or
@@ -59,7 +61,7 @@ class MembershipFile final : private FailureOnlyStorageHandler {
   std::unique_ptr<MirroredFile> file_;
   Bytes payload_;  // The latest value of file_.
   Timer file_check_timer_{context_.scheduler};
-  // Empty until the file has address_.
+  // Empty until the file has address_ and the path of the directory.
   std::optional<uint64_t> stored_version_;
   DirectoryGenerations stored_generations_;
   uint64_t backup_id_ = 0;

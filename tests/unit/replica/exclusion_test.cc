@@ -1,4 +1,5 @@
 // Restarts of a node of three replicas while one has been absent for 10 s.
+#include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -69,6 +70,17 @@ TEST_F(ExclusionTest, EitherOtherReplicaRestartsRepeatedly) {
     increment_counter();
   }
   EXPECT_EQ(read_counter(), 7);
+}
+
+TEST_F(ExclusionTest, ReplicaServesAgainAfterAStartWithoutItsDisk) {
+  exclude_last_replica();
+  get_replica(1).kill();
+  const SimulatedDisk::Snapshot current_disk = get_replica(1).disk.take_snapshot();
+  restart_on_snapshot(get_replica(1), {});
+  world_.run_for(10s);
+  restart_on_snapshot(get_replica(1), current_disk);
+  const TransactionResult result = execute(Minitransaction().add(0, 0, 1), {.timeout = 20s});
+  EXPECT_KNOWN_BUG("QZ2", EXPECT_TRUE(result.committed));
 }
 
 // A revert of the managers and of one replica would look the same.
