@@ -102,7 +102,8 @@ Task<ExtentTree::Entries> ExtentTree::load_root() {
 }
 
 Task<ExtentTree::Entries> ExtentTree::load_child(ExtentEntry child) {
-  if (const auto changed = changed_nodes_.find(child.address); changed != changed_nodes_.end()) {
+  if (const auto changed = changed_nodes_.find({child.address, child.child_version});
+      changed != changed_nodes_.end()) {
     co_return list_used_entries(changed->second.entries);
   }
   Volume& volume = transaction_.get_volume();
@@ -157,7 +158,7 @@ Task<> ExtentTree::replace_range(ByteRange range, std::optional<ExtentEntry> ext
   while (entries.size() == 1 && entries[0].is_child()) {
     Entries child_entries = co_await load_child(entries[0]);
     if (child_entries.size() > kMaxRootEntryCount) break;
-    free_node(entries[0].address);
+    free_node(entries[0]);
     entries = std::move(child_entries);
   }
   root_.entries = {};
@@ -234,6 +235,7 @@ Task<ExtentTree::Entries> ExtentTree::store_nodes(Entries entries, Entries old_c
     ExtentEntry& child = children[index];
     if (index < old_children.size()) {
       child.address = old_children[index].address;
+      changed_nodes_.erase({child.address, old_children[index].child_version});
     } else {
       child.address = co_await transaction_.claim(Table::kBlocks, id_.get_node_id());
       ++node_count_change_;
@@ -242,18 +244,19 @@ Task<ExtentTree::Entries> ExtentTree::store_nodes(Entries entries, Entries old_c
     const auto end = entries.begin() + entries.size() * (index + 1) / node_count;
     child.file_offset = begin->file_offset;
     child.child_version = transaction_.get_volume().random();
-    ExtentNode& node = changed_nodes_[child.address];
+    ExtentNode& node = changed_nodes_[{child.address, child.child_version}];
     node.version = child.child_version;
     std::fill(std::copy(begin, end, node.entries.begin()), node.entries.end(), ExtentEntry());
   }
   for (size_t index = node_count; index < old_children.size(); ++index) {
-    free_node(old_children[index].address);
+    free_node(old_children[index]);
   }
   co_return children;
 }
 
-void ExtentTree::free_node(Address address) {
-  changed_nodes_.erase(address);
+void ExtentTree::free_node(const ExtentEntry& child) {
+  const Address address = child.address;
+  changed_nodes_.erase({address, child.child_version});
   transaction_.release(Table::kBlocks, address);
   transaction_.evict_on_commit(make_cache_key(address));
   --node_count_change_;
@@ -261,7 +264,11 @@ void ExtentTree::free_node(Address address) {
 
 void ExtentTree::write_changes() {
   constexpr size_t kEntriesOffset = offsetof(ExtentNode, entries);
-  for (const auto& [address, node] : changed_nodes_) {
+  std::optional<Address> previous_address;
+  for (const auto& [key, node] : changed_nodes_) {
+    const Address address = key.first;
+    // With two nodes at one address, the compare of the claim or of the root fails.
+    if (std::exchange(previous_address, address) == address) continue;
     const ByteView bytes = view_bytes(node);
     if (const auto loaded = loaded_nodes_.find(address); loaded != loaded_nodes_.end()) {
       transaction_.write_uncached(address, view_bytes(node.version));

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -47,14 +48,15 @@ class ExtentTree {
   // Distributes `entries` over as few nodes as possible, and returns their parent's entries. Reuses
   // the nodes of `old_children`, and frees the rest of those.
   Task<Entries> store_nodes(Entries entries, Entries old_children);
-  void free_node(Address address);
+  void free_node(const ExtentEntry& child);
 
   Transaction& transaction_;
   InodeId id_;
   ExtentRoot root_;
   // By address: the bytes that load_child has found.
   absl::flat_hash_map<Address, Bytes> loaded_nodes_;
-  absl::flat_hash_map<Address, ExtentNode> changed_nodes_;
+  // By address and version: a claim from a stale bitmap can give a block that the tree uses.
+  std::map<std::pair<Address, uint64_t>, ExtentNode> changed_nodes_;
   int64_t node_count_change_ = 0;
   size_t cut_extent_count_ = 0;
 };
