@@ -108,4 +108,5 @@ Its figures date from the decision; [docs/performance.md](../docs/performance.md
 | | [code-structure](code-structure.md) | Lines, timers, duration constants and flags of the protocol code. |
 | Bugs | [bugs](bugs/README.md) | One file for each bug since 0.3.0. |
 | | [leads](leads.md) | Suspected bugs, and whether they were reproduced. |
+| | [review-of-the-manual](review-of-the-manual.md) | Where the manual of 0.5.0 contradicted itself, and the result for each place. |
 | | [unreleased-work](unreleased-work.md) | What was taken from a commit that did not land, and what remains unfinished. |

@@ -68,3 +68,4 @@ Independent model-run tests also reported these from reading the code. They are 
 - An import might overwrite the old log's entries in `log.tail` just before its manifest commits.
 - `sendfile` beside truncations and `fallocate` stalls the file's calls for 2 s.
 - Any `ulimit -v` caps `max_buffer_bytes`, which might void the workarounds of PASS3 and PX7.
+- Beside clients, a racing update might hide a wrong count from the first scan of `fs check`, which then takes no snapshot.

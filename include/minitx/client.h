@@ -30,7 +30,7 @@ class Session {
   virtual TransactionId execute_async(const Minitransaction& transaction,
                                       const ExecuteOptions& options, ResultCallback callback) = 0;
 
-  // Waits until every result received so far is durable. Fails with kTimeout or kRollback.
+  // Waits until every result received so far is durable. Errors: kTimeout, kRollback, kDataLoss.
   virtual Status wait_until_durable(Duration timeout) = 0;
   virtual void wait_until_durable_async(Duration timeout, StatusCallback callback) = 0;
 

@@ -119,8 +119,8 @@ struct FailedCompare {
 };
 
 struct TransactionResult {
-  // Not ok: kInvalidArgument, kAborted, kOutcomeUnknown, kRollback or kDataLoss. Only
-  // `transaction_id` and `attempt_count` are set then.
+  // Not ok: kInvalidArgument, kAborted, kOutcomeUnknown, kRollback, kDataLoss or
+  // kFailedPrecondition. Only `transaction_id` and `attempt_count` are set then.
   Status status;
   TransactionId transaction_id = 0;
   // False if a compare or an allocation failed.

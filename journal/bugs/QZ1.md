@@ -1,12 +1,16 @@
-# QZ1: while no manager leads, the clients' witness connections use up descriptors (open)
+# QZ1: while no manager led, the clients' witness connections used up descriptors
 
-**Found by** an independent model-run test of the fix of [WIT7](WIT7.md), of which it is a regression.
+**Found by** an independent model-run test of the fix of [WIT7](WIT7.md), of which it was a regression.
 
-**How it shows.** A process with 40 clients of 24 replicas and a limit of 1,024 had no free descriptor 8 s after the only manager's crash. Updates of nodes that it had not used yet aborted.
+**How it showed.** A process with 40 clients of 24 replicas and a limit of 1,024 had no free descriptor 8 s after the only manager's crash. Updates of nodes that it had not used yet aborted.
 Without proxies, a server with that limit and 500 clients refused new ones.
 
-**Cause.** A client without a leader keeps one connection per replica, or per host. Neither side ranks those below the connections for transactions.
+**Cause.** A client without a leader keeps one connection per replica, or per host. Neither side ranked those below the connections for transactions.
 
-**Design, not built.** The clients of a process open them only within a share of its free descriptors, and a full server closes one for a client's connection. The fix of WIT7 stays, since it prevents a loss.
+**Fix.** A parallel witness connection opens only if the lowest free descriptor is in the lower half of the limit. All of them close at their next heartbeat once the descriptor at three quarters is in use.
+A full replica closes its oldest witness connection for each new client, except during a poll, which would then end without that witness.
 
-**Test.** `test_clients_without_a_manager_leave_descriptors_free` expects the failure.
+**Cost.** A process that uses half of its descriptors falls back to the one connection that tries the replicas in turn, and so to the exposure of WIT7.
+A process that opens a quarter of its limit within 2 s can still reach the limit.
+
+**Tests.** `test_clients_without_a_manager_leave_descriptors_free`, `test_full_replica_prefers_clients_to_witnesses`.

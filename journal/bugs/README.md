@@ -59,7 +59,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [DX8](DX8.md) | an update with many items that did not commit left its pages resident |
 | [DX9](DX9.md) | scattered reads of an empty node left up to 2 GiB of page tables |
 | [BX5](BX5.md) | a client that closed during a read of a paused node left its locks on healthy nodes |
-| [KZ6](KZ6.md) | a client that closes with unsent output leaves its locks on healthy nodes (*open*) |
+| [KZ6](KZ6.md) | a client that closed with unsent output left its locks on healthy nodes |
 | [CY3](CY3.md) | a client that was cut off from one node could not read durable bytes of another |
 | [KB30-idle](KB30-idle.md) | a new update of an idle client without a background thread stayed unknown for good |
 | [CZ3](CZ3.md) | after a reused ballot, a client called an update durable that no disk had ever had |
@@ -247,7 +247,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [QY2](QY2.md) | a rebuilt host with a manager let two sides commit (*partly open*) |
 | [QZ2](QZ2.md) | an empty process that never voted takes the vote from the real directory (*open*) |
 | [WIT7](WIT7.md) | a client behind silent servers missed the poll of a restart (*partly open*) |
-| [QZ1](QZ1.md) | while no manager leads, the clients' witness connections use up descriptors (*open*) |
+| [QZ1](QZ1.md) | while no manager led, the clients' witness connections used up descriptors |
 | [GX9](GX9.md) | after a failed move of the only manager, no manager could run |
 | [CZ5](CZ5.md) | a replica's own delayed registration superseded it |
 | [OZ6](OZ6.md) | without a leader, `status` ignored the nodes that an older file lacked |
@@ -453,7 +453,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [PB7](PB7.md) | `Rack-A` beside `rack-a` was another zone |
 | [PD12](PD12.md) | the smallest `max_buffer_bytes` stopped an idle cluster |
 | [PD14](PD14.md) | `add-nodes` gave new replicas the port of `proxy_port` |
-| [BUF5](BUF5.md) | a request above `max_buffer_bytes` times out without its cause |
+| [BUF5](BUF5.md) | a request above `max_buffer_bytes` timed out without its cause |
 
 ## The file-system library
 

@@ -14,6 +14,16 @@ A replica now tells the client whether it reaches the leader, and keeps the conn
 **Still open.** With more than 32 replicas, the replicas of one host are tried in turn. A connection to the leader that falls silent in the last 3.5 s before the poll also makes a client miss it.
 No wait removes that interval, but 0.85 s of it precede the registration of the last replica, which a wait of 3.9 s would cover.
 
+A process that uses half of its descriptor limit opens no parallel connections; see [QZ1](QZ1.md).
+
+Three designs for the replicas of one host were worked out, and none was built. With c connections, a client needs n / c attempts for n replicas, so each trades the wait against the load.
+
+| Design | Problem |
+|---|---|
+| Wait one attempt per replica of the largest group | 14 s for 200 hosts of three replicas, and 22 minutes for one host of 600. |
+| At least 32 groups, whatever the hosts | 43 s for that host. Its 4,000 clients would make 64,000 handshakes per second whenever no manager leads. |
+| Try all replicas of a host at once after a timeout there | An overloaded host would get 600 times the handshakes. |
+
 **Cost.** Up to 128 more connections per client while it reaches no leader. 2.25 s more per restart for each further 128 hosts.
 
 **Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss` and `ClientBehindManySilentHostsIsAsked`. `ClientReachesTheOnlyAnsweringReplicaOfAHost` is an expected failure.

@@ -60,7 +60,10 @@ class FailedPreconditionError(Error):
 
 
 class DataLossError(Error):
-    """A node has lost durable updates, because it restarted on an old disk. Nothing was applied."""
+    """A node has lost durable updates, or may lack an early result, because of an old disk.
+
+    The request that raises this has no effect.
+    """
 
 
 # Keyed by minitx_code_t.

@@ -187,7 +187,7 @@ class Minitransaction:
         return self
 
     def add(self, node_id: int, offset: int, delta: int) -> Minitransaction:
-        """Adds `delta` to a little-endian 64-bit integer, wrapping. Adds never conflict."""
+        """Adds `delta` to a little-endian 64-bit integer, wrapping. Its adds never conflict."""
         self._parts.append(_ADD_ITEM.pack(_ADD, node_id, offset, delta))
         return self
 

@@ -5,7 +5,6 @@ import os
 import subprocess
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import BUILD_DIRECTORY, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from mounts import pause_process, requires_fuse
@@ -74,7 +73,9 @@ def test_destruction_or_fork_during_a_call(start_cluster, name):
         run_scenario(cluster, name, pause_node)
 
 
-def test_close_with_unsent_output_keeps_no_lock(start_cluster):
+@pytest.mark.parametrize("name", ["ClosesDuringLargeUpdatesOfAPausedNode",
+                                  "ClosesInAPolledCallback", "ClosesInABackgroundCallback"])
+def test_close_with_unsent_output_keeps_no_lock(start_cluster, name):
     cluster = start_cluster(2, 1)
     cluster.stop()
     cluster.add_settings("always_relay_local_clients = true")
@@ -84,11 +85,10 @@ def test_close_with_unsent_output_keeps_no_lock(start_cluster):
         stack.enter_context(pause_process(cluster.get_primary(1)["pid"]))
 
     with contextlib.ExitStack() as stack:
-        run_scenario(cluster, "ClosingClientTest.ClosesDuringLargeUpdatesOfAPausedNode", pause_node)
+        run_scenario(cluster, f"ClosingClientTest.{name}", pause_node)
         items = [f"write 0 {index * 200_000} y" for index in range(1, 201)]
         result = cluster.run("exec", *items, "--timeout", "4s", check=False)
-    with expect_known_bug("KZ6", is_race=True):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("name", ["UpdateAfterARestartAndTheExpiryCommits",

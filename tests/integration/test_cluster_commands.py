@@ -5,8 +5,6 @@ import pytest
 from local_cluster import list_replicas, run_minitx
 from loopback_hosts import reserve_hosts
 
-from known_bugs import expect_known_bug
-
 
 @pytest.mark.parametrize("log_name", ["node-0-0.log", "proxy.log"])
 def test_up_starts_the_other_processes_if_a_log_does_not_open(start_cluster, log_name):
@@ -54,8 +52,7 @@ def test_request_above_the_buffer_limit_commits_or_names_the_limit(start_cluster
             client.create_session().execute(transaction, timeout=3)
         except minitx.Error as error:
             message = str(error)
-    with expect_known_bug("BUF5"):
-        assert not message or "max_buffer_bytes" in message
+    assert not message or "max_buffer_bytes" in message
 
 
 def test_config_refuses_the_port_of_a_server_as_proxy_port(allocate_cluster):

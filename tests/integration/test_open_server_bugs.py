@@ -48,33 +48,3 @@ def test_many_local_clients_turn_the_journal_on(allocate_cluster, bug_id, replic
         # A failover under this load opens a new connection, which may use the proxy.
         with expect_known_bug(bug_id, is_race=True):
             wait_until(uses_journal, "a follower's grant", timeout=5)
-
-
-LIMITED_CLIENTS_PROGRAM = """
-import resource, sys, time
-sys.path.insert(0, sys.argv[1])
-import minitx
-resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
-sessions = [minitx.connect(sys.argv[2], timeout=60).create_session() for _ in range(40)]
-for session in sessions:
-    session.execute(minitx.Minitransaction().add(0, 0, 1), timeout=60)
-input("connected\\n")
-deadline = time.monotonic() + 30
-while time.monotonic() < deadline:
-    open("/dev/null").close()
-    time.sleep(0.1)
-"""
-
-
-def test_clients_without_a_manager_leave_descriptors_free(start_cluster):
-    cluster = start_cluster(node_count=8, replica_count=3)
-    command = [sys.executable, "-B", "-c", LIMITED_CLIENTS_PROGRAM, REPOSITORY / "python",
-               cluster.cluster_file]
-    with subprocess.Popen(command, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                          stderr=subprocess.PIPE) as clients:
-        assert clients.stdout.readline() == "connected\n"
-        cluster.stop("--kill", "--manager", 0)
-        _, error = clients.communicate("\n")
-    assert clients.returncode == 0 or "Too many open files" in error
-    with expect_known_bug("QZ1"):
-        assert clients.returncode == 0

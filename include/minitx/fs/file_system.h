@@ -1,8 +1,8 @@
 // A POSIX-style file system in a minitx cluster. Any number of processes may use one at a time.
 //
-// Each update commits as one minitransaction, and every answer, errors included, was true at one
-// instant during the call. The library stores permissions and leaves their enforcement to the
-// caller. docs/filesystem.md describes the layout and the limits.
+// Each update commits as one minitransaction, unless its comment names steps, and every answer,
+// errors included, was true at one instant during the call. The library stores permissions and
+// leaves their enforcement to the caller. docs/filesystem.md describes the layout and the limits.
 //
 // An operation returns a Task, which runs in one of three ways:
 //   file_system.wait(task)       Blocks. Any thread, but not inside a callback of the client.
@@ -62,7 +62,7 @@ class FileSystem {
   Task<> remove_directory(InodeId directory, std::string name);
   Task<> rename(InodeId old_directory, std::string old_name, InodeId new_directory,
                 std::string new_name, RenameMode mode = RenameMode::kReplace);
-  // Each change of a file's data or size fails with ETXTBSY while a mount executes the file.
+  // Each change of a file's data or size gives ETXTBSY while a mount executes or caches it.
   // A change of size frees up to 32 MiB of blocks in each minitransaction, from the end of the
   // file.
   Task<> set_attributes(InodeId inode, AttributeChanges changes);

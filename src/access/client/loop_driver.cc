@@ -56,6 +56,7 @@ void LoopDriver::wait_for_flag(Lock& lock, const bool& flag, Duration timeout) t
   do {
     if (leader_thread_id_ == std::thread::id()) {
       run_loop_until(flag, deadline);
+      if (leader_epilogue_) std::exchange(leader_epilogue_, nullptr)(lock);
       break;
     }
     loop_->flush();
@@ -223,6 +224,14 @@ void LoopDriver::stop(Lock lock) {
   std::thread thread = std::move(background_thread_);
   lock.unlock();
   thread.join();
+}
+
+void LoopDriver::run_outside_pass(Lock& lock, absl::AnyInvocable<void(Lock&)> task) {
+  if (is_leader()) {
+    leader_epilogue_ = std::move(task);
+  } else {
+    std::exchange(task, nullptr)(lock);
+  }
 }
 
 Status LoopDriver::create_background_thread(std::shared_ptr<LoopDriver> self) {

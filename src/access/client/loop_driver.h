@@ -85,6 +85,9 @@ class LoopDriver {
 
   // Unlocks, and ends the background thread.
   void stop(Lock lock);
+  // Runs `task`, which may call wait_for_flag, now or once this thread has left its current pass.
+  // Precondition: stop has been called.
+  void run_outside_pass(Lock& lock, absl::AnyInvocable<void(Lock&)> task);
 
  private:
   struct Waiter {
@@ -111,6 +114,7 @@ class LoopDriver {
   // The leader is the thread that runs passes; the followers sleep on their condition variables.
   std::thread::id leader_thread_id_;
   const bool* leader_flag_ = nullptr;
+  absl::AnyInvocable<void(Lock&)> leader_epilogue_;
   std::vector<Waiter*> followers_;
   TimePoint last_pass_time_;  // Not updated by the background thread.
 

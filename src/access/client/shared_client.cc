@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "client/client_session.h"
 #include "client/cluster_file_reader.h"
+#include "client/connection_drainer.h"
 #include "config/cluster_file.h"
 #include "proxy/proxy_network.h"
 
@@ -63,16 +64,24 @@ Status SharedClient::start_coordinator(const ClusterConfig& config, Duration tim
 void SharedClient::close() {
   if (is_inherited()) return;
   std::vector<LoopDriver::QueuedCallback> dropped_callbacks;
+  std::unique_ptr<ConnectionDrainer> drainer;
   LoopDriver::Lock lock = driver_->lock();
   if (coordinator_ != nullptr) {
     for (ClientSession* session : std::exchange(sessions_, {})) session->detach();
     coordinator_->announce_disconnect();
     driver_->get_loop().flush();
+    drainer = std::make_unique<ConnectionDrainer>(*driver_, std::move(network_),
+                                                  coordinator_->release_busy_connections());
   }
   coordinator_.reset();
   network_.reset();
   dropped_callbacks = driver_->cancel_callbacks(lock, LoopDriver::kEveryOwner);
   driver_->stop(std::move(lock));
+  if (drainer == nullptr) return;
+  lock = driver_->lock();
+  driver_->run_outside_pass(lock, [drainer = std::move(drainer)](LoopDriver::Lock& held_lock) {
+    drainer->drain_connections(held_lock);
+  });
 }
 
 bool SharedClient::is_inherited() const { return driver_->is_inherited(); }

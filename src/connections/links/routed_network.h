@@ -53,6 +53,9 @@ class RoutedNetwork final : public Network {
   std::unique_ptr<ServerMonitor> monitor_server(const std::string& address,
                                                 ServerMonitor::Callback on_change) override;
   void prepare_route(const std::string& address) override;
+  DescriptorUsage get_descriptor_usage() const override {
+    return direct_network_->get_descriptor_usage();
+  }
   void publish_ballot_tag(BallotTag tag) override;
   uint64_t find_acknowledged_lsn(uint64_t grant_id) const override;
   bool should_relay_locally(const std::string& address) const override;

@@ -22,6 +22,7 @@ class FramedConnection : public Connection {
   bool check_send_capacity(size_t message_bytes, size_t max_queued_bytes) final;
   void set_large_input_paused(bool is_paused) final;
   void exempt_from_memory_limit() final;
+  size_t get_max_input_bytes() const final { return set_.get_limits().max_buffer_bytes; }
 
   // `pacer` must outlive the connection.
   void set_pacer(OutputPacer* pacer) { pacer_ = pacer; }

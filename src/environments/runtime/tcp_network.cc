@@ -58,6 +58,15 @@ class LinuxTcpNetwork final : public TcpNetwork {
 
   bool has_pending_lookup() const override { return resolver_.has_waiters(); }
 
+  // The kernel returns the lowest free descriptor, so a number is reached only by that many.
+  DescriptorUsage get_descriptor_usage() const override {
+    const int limit = getdtablesize();
+    const FileDescriptor lowest_free(eventfd(0, EFD_CLOEXEC));
+    if (!lowest_free.is_open() || fcntl(limit - limit / 4, F_GETFD) >= 0)
+      return DescriptorUsage::kHigh;
+    return lowest_free.get() < limit / 2 ? DescriptorUsage::kLow : DescriptorUsage::kMedium;
+  }
+
   void prepare_route(const std::string& address) override {
     const auto parsed_address = check_address(address);
     if (parsed_address.ok()) resolver_.prefetch_host(parsed_address->host);

@@ -24,6 +24,9 @@ inline constexpr size_t kSendBacklogBytes = size_t{4} << 20;
 // kCluster, and any other kNone.
 enum class Credential : uint8_t { kNone, kClient, kCluster };
 
+// The used part of the process's descriptor limit: below a half, below three quarters, or more.
+enum class DescriptorUsage : uint8_t { kLow, kMedium, kHigh };
+
 // The highest LSN that a proxy has acknowledged for a follower under one grant of a host journal.
 struct PublishedReceipt {
   uint64_t grant_id = 0;
@@ -69,6 +72,8 @@ class Connection {
   // For a connection whose protocol has its own window: max_buffer_bytes neither counts, delays nor
   // closes it.
   virtual void exempt_from_memory_limit() {}
+  // Returns the size of the largest message that max_buffer_bytes lets the connection receive.
+  virtual size_t get_max_input_bytes() const { return kMaxMessageBytes; }
   // Valid once a message has arrived.
   virtual Credential get_peer_credential() const = 0;
   // For an accepted connection. Does nothing unless this host's proxy carries it.
@@ -124,6 +129,7 @@ class Network {
   virtual void prepare_route(const std::string& /*address*/) {}
   // Returns whether a connection waits for the lookup of its host name.
   virtual bool has_pending_lookup() const { return false; }
+  virtual DescriptorUsage get_descriptor_usage() const { return DescriptorUsage::kLow; }
   // Once this returns, no proxy confirms an earlier tag of this process.
   virtual void publish_ballot_tag(BallotTag /*tag*/) {}
   // Returns the LSN that a present or former proxy has published for this process's latest grant,

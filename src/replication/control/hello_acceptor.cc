@@ -38,6 +38,14 @@ void HelloAcceptor::close() {
   pending_channels_.clear();
 }
 
+Status HelloAcceptor::check_capacity(int socket_count) {
+  while (listener_) {
+    Status status = listener_->check_capacity(socket_count);
+    if (status.ok() || !evict_witness_ || !evict_witness_()) return status;
+  }
+  return {};
+}
+
 void HelloAcceptor::accept_connection(std::unique_ptr<Connection> connection) {
   const uint64_t id = next_connection_id_++;
   const auto on_message = [this, id](ByteView message) {
@@ -54,10 +62,11 @@ void HelloAcceptor::handle_hello(uint64_t connection_id, ByteView message) {
   pending_channels_.erase(connection_id);
   const StatusOr<Hello> hello = check_hello(message, *connection, cluster_id_);
   if (!hello.ok()) return send_refusal(*connection, hello.status());
-  const bool is_client = is_client_connection(*connection, *hello);
-  const Status capacity = is_client && listener_ && connection->has_own_socket()
-                              ? listener_->check_capacity(0)
-                              : Status();
+  Status capacity;
+  if (is_client_connection(*connection, *hello) && listener_ && connection->has_own_socket()) {
+    capacity = hello->purpose == ConnectionPurpose::kWitness ? listener_->check_capacity(0)
+                                                             : check_capacity(0);
+  }
   if (capacity.ok()) return callback_(std::move(connection), *hello);
   if (std::has_single_bit(++refused_count_)) {
     spdlog::warn("{}; refused_count={}", capacity.message(), refused_count_);

@@ -1,5 +1,7 @@
 #include "replica/proof_relay.h"
 
+#include <algorithm>
+
 namespace minitx {
 namespace {
 
@@ -27,10 +29,7 @@ void ProofRelay::accept_connection(std::unique_ptr<Connection> connection, const
     return dispatch_message<WitnessHeartbeat, DataLossClaim, ProofReply>(
         message, [&](const auto& decoded) { return handle_message(*client, decoded); });
   };
-  const auto on_close = [this, client] {
-    poll_.remove_peer(client->peer_id);
-    clients_.erase(client);
-  };
+  const auto on_close = [this, client] { remove_client(client); };
   client->channel.emplace(on_message, on_close).adopt(std::move(connection));
   client->failure_log = hello.failure_log;
   send_missing_entries(*client);
@@ -38,6 +37,21 @@ void ProofRelay::accept_connection(std::unique_ptr<Connection> connection, const
     send_missing_entries(*client);
     client->channel->send(request);
   });
+}
+
+void ProofRelay::remove_client(std::list<Client>::iterator client) {
+  poll_.remove_peer(client->peer_id);
+  clients_.erase(client);
+}
+
+bool ProofRelay::evict_client() {
+  // A poll would end without that client's proofs.
+  if (poll_.is_running()) return false;
+  const auto client = std::ranges::find_if(
+      clients_, [](Client& each) { return each.channel->get_connection().has_own_socket(); });
+  if (client == clients_.end()) return false;
+  remove_client(client);
+  return true;
 }
 
 void ProofRelay::send_missing_entries(Client& client) {

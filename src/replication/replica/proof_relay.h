@@ -19,6 +19,8 @@ class ProofRelay {
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   // Replies once every client has. The manager's timeout covers a silent client.
   void handle_request(const ProofRequest& request);
+  // Closes the oldest connection that has its own socket. Returns false if there is none.
+  bool evict_client();
 
  private:
   struct Client {
@@ -27,6 +29,7 @@ class ProofRelay {
     FailureLogSummary failure_log;
   };
 
+  void remove_client(std::list<Client>::iterator client);
   void send_missing_entries(Client& client);
   // These functions return false to close the client's connection.
   bool handle_message(Client& client, const WitnessHeartbeat& heartbeat);

@@ -39,10 +39,12 @@ ReplicaCore::ReplicaCore(ClusterConfig config, NodeId node_id, std::string addre
             *this),
       follower_(options_, scheduler, network, copy_, *this),
       manager_(config_, address_, membership_, failure_log_, options_, scheduler, network, *this),
-      acceptor_(config_.cluster_id,
-                [this](std::unique_ptr<Connection> connection, const Hello& hello) {
-                  accept_connection(std::move(connection), hello);
-                }),
+      acceptor_(
+          config_.cluster_id,
+          [this](std::unique_ptr<Connection> connection, const Hello& hello) {
+            accept_connection(std::move(connection), hello);
+          },
+          [this] { return proof_relay_.evict_client(); }),
       stop_timer_(scheduler),
       eviction_timer_(scheduler) {}
 

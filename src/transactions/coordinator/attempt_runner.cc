@@ -77,7 +77,27 @@ void AttemptRunner::start_attempt(Transaction& transaction) {
         make_error(StatusCode::kAborted, "not committed within the timeout: transaction_id={}: {}",
                    transaction.id, transaction.last_error.message()));
   }
+  if (Status status = check_request_sizes(transaction); !status.ok()) {
+    return fail_transaction(transaction, std::move(status));
+  }
   if (gate_.admit_transaction(transaction)) send_prepares(transaction);
+}
+
+// A primary would close the connection during each attempt.
+Status AttemptRunner::check_request_sizes(const Transaction& transaction) {
+  if (transaction.plan.get_total_bytes() < kLargeMessageBytes) return {};
+  for (const TransactionPlan::Share& share : transaction.plan.get_shares()) {
+    const uint64_t max_bytes = links_.get_link(share.node_id).get_max_request_bytes();
+    if (max_bytes == 0) continue;
+    transaction.plan.fill_prepare(share, prepare_);
+    if (const size_t request_bytes = get_encoded_size(prepare_); request_bytes > max_bytes) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "the request exceeds the buffers of its node: node_id={} request_bytes={} "
+                        "max_buffer_bytes={}",
+                        share.node_id, request_bytes, max_bytes);
+    }
+  }
+  return {};
 }
 
 void AttemptRunner::send_prepares(Transaction& transaction) {

@@ -45,10 +45,12 @@ class AttemptRunner final : private BallotChecker::Observer {
   void handle_persisted_lsn(NodeId node_id) { gate_.handle_persisted_lsn(node_id); }
   void handle_new_connection(NodeId node_id);
   bool awaits_reply(NodeId node_id) { return !tracker_.get_voting_sequences(node_id).is_empty(); }
+  bool is_resolving(NodeId node_id) { return !tracker_.get_resolving_sequences(node_id).empty(); }
   void handle_link_up(NodeId node_id);
   void handle_link_down(NodeId node_id, bool was_ready);
 
  private:
+  Status check_request_sizes(const Transaction& transaction);
   void send_prepares(Transaction& transaction);
   // Returns nullptr until the node has sent a VoterSet.
   BallotChecker* find_ballot_checker(NodeId node_id) const {

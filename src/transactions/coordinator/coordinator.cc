@@ -72,6 +72,18 @@ void Coordinator::wait_until_connected(Duration timeout, StatusCallback callback
   });
 }
 
+std::vector<std::unique_ptr<Connection>> Coordinator::release_busy_connections() {
+  std::vector<std::unique_ptr<Connection>> connections;
+  for (NodeId node_id = 0; node_id < links_.get_link_count(); ++node_id) {
+    NodeLink& link = links_.get_link(node_id);
+    if (link.is_ready() &&
+        (runner_.is_resolving(node_id) || link.get_connection().get_queued_bytes() > 0)) {
+      connections.push_back(link.release_connection());
+    }
+  }
+  return connections;
+}
+
 void Coordinator::finish_connecting(const Status& status) {
   is_connected_ = is_connected_ || status.ok();
   if (!connect_callback_) return;

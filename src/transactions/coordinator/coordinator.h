@@ -34,6 +34,9 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
     runner_.revoke_open_attempts();
     links_.broadcast_message(Disconnect{});
   }
+  // Returns the connections whose revocations or backlog the node may not have read yet. A node
+  // closes its connection at the Disconnect. Only the destructor may follow.
+  std::vector<std::unique_ptr<Connection>> release_busy_connections();
 
   SessionId create_session(SessionOptions options, RollbackFilter rollback_filter = nullptr);
   // Drops the session's callbacks. Its transactions run to completion.

@@ -130,6 +130,8 @@ void Participant::send_welcome(InboundConnection& connection) {
   Welcome welcome{.token = connection.get_token(),
                   .failure_log = context_.state.get_failure_log().create_summary(),
                   .term_id = term_id_};
+  const size_t max_input_bytes = connection.get_channel().get_connection().get_max_input_bytes();
+  if (max_input_bytes < kMaxMessageBytes) welcome.max_request_bytes = max_input_bytes;
   replies_.add_persisted_lsn(connection, welcome);
   connection.get_channel().send(welcome);
 }

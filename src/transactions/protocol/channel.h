@@ -44,6 +44,8 @@ class Channel {
       : connection_(std::move(connection)), durability_(durability), scheduler_(scheduler) {}
 
   Connection& get_connection() { return *connection_; }
+  // Only the destructor may follow.
+  std::unique_ptr<Connection> release_connection() { return std::move(connection_); }
   // These tell which failure entries the peer has: those that `summary` describes, those that it
   // has sent, which must be merged by now, or presumably the first `epoch` ones.
   void set_peer_log(const FailureLogSummary& summary) {

@@ -346,6 +346,7 @@ void NodeLink::handle_welcome(const Welcome& welcome) {
   has_stopped_gracefully_ = false;
   welcome_ballot_ = ballot;
   term_id_ = welcome.term_id;
+  max_request_bytes_ = welcome.max_request_bytes;
   token_ = welcome.token;
   context_.opening_queue.finish_opening(node_id_);
   last_error_ = {};

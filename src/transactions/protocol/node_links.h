@@ -55,6 +55,8 @@ class NodeLink final : private ConnectionHandler {
   bool is_ready() const { return token_ != 0; }
   // Precondition: is_ready().
   Token get_token() const { return token_; }
+  // Returns Welcome::max_request_bytes, or 0 unless the link is ready.
+  uint64_t get_max_request_bytes() const { return is_ready() ? max_request_bytes_ : 0; }
   // The latest persisted LSN with a proof. It stays while the node has a data loss.
   const DataLossClaim& get_proven_lsn() const { return proven_lsn_; }
   // The same LSN and proof, for a participant.
@@ -82,6 +84,8 @@ class NodeLink final : private ConnectionHandler {
 
   // Precondition: is_ready().
   Connection& get_connection() { return channel_->get_connection(); }
+  // Only the destructor may follow. Precondition: is_ready().
+  std::unique_ptr<Connection> release_connection() { return channel_->release_connection(); }
   // After false, LinkObserver::handle_link_up follows. Precondition: is_ready().
   bool check_send_capacity(size_t message_bytes) {
     return channel_->get_connection().check_send_capacity(message_bytes);
@@ -157,6 +161,7 @@ class NodeLink final : private ConnectionHandler {
   // The ballot and the term of the last accepted Welcome.
   Ballot welcome_ballot_ = 0;
   uint64_t term_id_ = 0;
+  uint64_t max_request_bytes_ = 0;
   bool is_ballot_reused_ = false;
   bool accepts_queries_ = false;
   bool has_stopped_gracefully_ = false;  // Until the next Welcome.

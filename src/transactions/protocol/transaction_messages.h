@@ -82,8 +82,9 @@ struct Welcome {
   uint64_t term_id = 0;
   uint64_t persistence_proof = 0;  // For persisted_lsn; see PersistenceProver.
   uint64_t position_proof = 0;
+  uint64_t max_request_bytes = 0;  // The primary's max_buffer_bytes, or 0 if every request fits.
   MINITX_COMPACT_FIELDS(token, failure_log, persisted_lsn, term_id, persistence_proof,
-                        position_proof)
+                        position_proof, max_request_bytes)
 };
 
 // Primary to client: the followers that can confirm a read on this node alone (S13).

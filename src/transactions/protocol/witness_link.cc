@@ -70,7 +70,9 @@ void WitnessLink::open_connection() {
   attempt_time_ = scheduler_.get_time();
   leaderless_deadline_ = attempt_time_ + (group_ && group_->hosts.size() == 1 ? kSingleHostHoldTime
                                                                               : kMaxAnswerTimeout);
-  if (server.address == own_address_) return try_next_server();
+  if (server.address == own_address_ || exceeds_descriptor_usage(DescriptorUsage::kLow)) {
+    return try_next_server();
+  }
   channel_.connect(network_, server.address);
   channel_.send(Hello{.cluster_id = cluster_id_,
                       .purpose = ConnectionPurpose::kWitness,
@@ -79,6 +81,10 @@ void WitnessLink::open_connection() {
   send_heartbeat(group_
                      ? kMaxAnswerTimeout
                      : double_duration(kInitialAnswerTimeout, timeout_count_, kMaxAnswerTimeout));
+}
+
+bool WitnessLink::exceeds_descriptor_usage(DescriptorUsage max_usage) const {
+  return group_ && network_.get_descriptor_usage() > max_usage;
 }
 
 void WitnessLink::send_heartbeat(Duration timeout) {
@@ -95,6 +101,7 @@ bool WitnessLink::handle_message(const WitnessHeartbeat& heartbeat) {
   if (!heartbeat.reaches_leader && has_answer_ && scheduler_.get_time() >= leaderless_deadline_) {
     return false;
   }
+  if (!heartbeat.reaches_leader && exceeds_descriptor_usage(DescriptorUsage::kMedium)) return false;
   if (heartbeat.reaches_leader && on_leader_contact_) on_leader_contact_();
   failure_count_ = timeout_count_ = 0;
   // This replica may be the only reachable server, and its restart waits for only one attempt. It

@@ -31,7 +31,8 @@ class WitnessLink {
               Scheduler& scheduler, Network& network, Observer& observer,
               std::string own_address = {});
 
-  // Makes the link try only the replicas of `group`, at a lower rate. Call it before start.
+  // Makes the link try only the replicas of `group`, at a lower rate, and only with descriptors
+  // that the process does not need. Call it before start.
   void restrict_to_group(WitnessGroup group) { group_ = std::move(group); }
   // `callback` runs at each heartbeat of a server that reaches the leader. It must not destroy or
   // stop the link.
@@ -49,6 +50,8 @@ class WitnessLink {
  private:
   void open_connection();
   void close_connection();
+  // Always false without a group.
+  bool exceeds_descriptor_usage(DescriptorUsage max_usage) const;
   void send_heartbeat(Duration timeout);
   bool handle_message(const WitnessHeartbeat& heartbeat);
   bool handle_message(const SubscriptionProbe& /*probe*/) { return true; }
