@@ -237,6 +237,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [SX1](SX1.md) | after `release` on a copy, the old and the new host both served |
 | [OZ3](OZ3.md) | `release` accepted a copy once the source had another path |
 | [LZ4](LZ4.md) | `release` accepted a copy at the replica's first path |
+| [KW3](KW3.md) | `release` accepted the directory that a replica had left for a copy |
 | [UP1](UP1.md) | `up` could return before the first election |
 | [LY3](LY3.md) | `status --check` passes with a broken link between two standby managers |
 | [QY3](QY3.md) | a withdrawn replacement takes effect after a restart |

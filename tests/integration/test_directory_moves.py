@@ -17,7 +17,7 @@ def test_whole_host_moves_and_its_old_directories_do_not_serve(allocate_cluster)
     sources = [cluster.get_primary(node_id)["data_directory"] for node_id in range(2)]
     cluster.stop("--kill")
     for node_id, source in enumerate(sources):
-        run_minitx("release", source, "--to", f"{new_host}:{7500 + node_id}")
+        cluster.run("release", source, "--to", f"{new_host}:{7500 + node_id}")
         destination = shutil.copytree(source, f"{source}-moved")
         cluster.run("replace", "--node", node_id, "--replica", 0, "--with", new_host,
                     "--data-directory", destination)
@@ -40,7 +40,7 @@ def test_release_refuses_a_copy_while_its_source_exists(start_cluster):
     cluster.stop()
     source, (new_host,) = cluster.directory / "node-0-0", reserve_hosts(1)
     copy = shutil.copytree(source, cluster.directory / "copy")
-    result = run_minitx("release", copy, "--to", f"{new_host}:7500", check=False)
+    result = cluster.run("release", copy, "--to", f"{new_host}:7500", check=False)
     assert result.returncode != 0 and f"source_directory={source}" in result.stderr
     assert (copy / "membership.0").read_bytes() == (source / "membership.0").read_bytes()
 
@@ -60,7 +60,7 @@ def test_release_refuses_a_copy_of_a_source_with_a_new_path(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)
     source = change_data_directory(cluster)
     copy = shutil.copytree(source, cluster.directory / "copy")
-    result = run_minitx("release", copy, "--to", f"{reserve_hosts(1)[0]}:7500", check=False)
+    result = cluster.run("release", copy, "--to", f"{reserve_hosts(1)[0]}:7500", check=False)
     assert result.returncode != 0 and "may be a copy" in result.stderr
     assert (copy / "membership.0").read_bytes() == (source / "membership.0").read_bytes()
 
@@ -69,9 +69,25 @@ def test_release_refuses_a_copy_at_the_first_path_of_its_source(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)
     source = change_data_directory(cluster)
     copy = shutil.copytree(source, cluster.directory / "node-0-0")
-    result = run_minitx("release", copy, "--to", f"{reserve_hosts(1)[0]}:7500", check=False)
+    result = cluster.run("release", copy, "--to", f"{reserve_hosts(1)[0]}:7500", check=False)
     assert result.returncode != 0 and f"source_directory={source}" in result.stderr
-    run_minitx("release", source, "--to", f"{reserve_hosts(1)[0]}:7500")
+    cluster.run("release", source, "--to", f"{reserve_hosts(1)[0]}:7500")
+
+
+def test_release_refuses_the_original_of_a_source_with_a_new_path(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.stop()
+    original, address = cluster.directory / "node-0-0", f"{reserve_hosts(1)[0]}:7500"
+    source = shutil.copytree(original, cluster.directory / "moved")
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("node-0-0", "moved"))
+    cluster.start()
+    cluster.run("write", 0, 0, "new")
+    cluster.stop()
+    result = run_minitx("release", original, "--to", address, check=False)
+    assert result.returncode == 2 and "--cluster" in result.stderr
+    result = cluster.run("release", original, "--to", address, check=False)
+    assert result.returncode != 0 and f"source_directory={source}" in result.stderr
+    cluster.run("release", source, "--to", address)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace requires root")
@@ -80,7 +96,7 @@ def test_release_on_another_host_needs_a_statement(start_cluster):
     cluster.stop()
     # The new namespace has no address.
     command = ["unshare", "--net", MINITX, "release", cluster.directory / "node-0-0",
-               "--to", f"{reserve_hosts(1)[0]}:7500"]
+               "--cluster", cluster.cluster_file, "--to", f"{reserve_hosts(1)[0]}:7500"]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode != 0 and "may be a copy" in result.stderr
     subprocess.run([*command, "--source-gone"], check=True)
@@ -92,7 +108,7 @@ def test_invalid_releases_and_moves_change_nothing(start_cluster, tmp_path):
     used_address = cluster.get_primary(1)["address"]
 
     def get_release_error(directory, address):
-        return run_minitx("release", directory, "--to", address, check=False).stderr
+        return cluster.run("release", directory, "--to", address, check=False).stderr
 
     def get_move_error(node_id, host):
         return cluster.run("replace", "--node", node_id, "--replica", 0, "--with", host,
@@ -104,10 +120,10 @@ def test_invalid_releases_and_moves_change_nothing(start_cluster, tmp_path):
     assert "missing" in get_release_error(tmp_path / "missing", f"{new_host}:7500")
     assert new_host in get_release_error(source, new_host)
     assert "already in use" in get_release_error(source, used_address)
-    run_minitx("release", source, "--to", "127.0.0.2:7500")
+    cluster.run("release", source, "--to", "127.0.0.2:7500")
     assert "released to another host" in get_move_error(0, new_host)
     assert "--from 127.0.0.2:7500" in get_release_error(source, f"{new_host}:7500")
-    run_minitx("release", source, "--from", "127.0.0.2:7500", "--to", f"{new_host}:65535")
+    cluster.run("release", source, "--from", "127.0.0.2:7500", "--to", f"{new_host}:65535")
     assert "holds another node" in get_move_error(1, new_host)
     assert get_move_error(0, new_host) == ""
     cluster.start()

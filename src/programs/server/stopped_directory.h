@@ -10,9 +10,9 @@ namespace minitx {
 // Fails unless `directory` holds a replica of that node.
 StatusOr<MembershipRecord> read_directory_record(const std::string& directory, ClusterId cluster_id,
                                                  NodeId node_id);
-// Fails if the replica of `directory` last ran on another host, or on another directory that still
-// exists. A released directory passes.
-Status check_source_directory(const std::string& directory);
+// Fails if the replica of `directory` last ran on another host or path, or if `config`, which is
+// this host's, starts it on another directory. A released directory passes.
+Status check_source_directory(const std::string& directory, const ClusterConfig& config);
 // See release_directory.
 Status release_stopped_directory(const std::string& directory, const DirectoryRelease& release);
 
