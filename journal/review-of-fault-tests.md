@@ -13,7 +13,7 @@ Each added or tightened simulated test passed with 100 seeds, and each such test
 | `ItemOutsideTheMembershipIsInvalidOnlyAfterAConfirmation` | As strict: the same deadline, no effect, and "invalid argument" once a server answers. |
 | The tests of a survivor | Four run with one node again, on etcd, and with two nodes on built-in managers. |
 | `DeposedPrimaryIsNoSurvivorBesideTheOnlyRemainingManagerState` | Blind since [OY3](bugs/OY3.md), whose rule also refuses it: it passed with `has_issued_latest_ballots` forced to true. A new variant with two nodes fails then. |
-| `test_partial_manager_state.py` | Probably blind for the same reason. Not restored. |
+| `test_partial_manager_state.py` | It has a second node, and fails both without the fix of [CY5](bugs/CY5.md) and with `has_issued_latest_ballots` forced to true. |
 | The four tests that moved to etcd | They run with built-in managers again. One then fails: [RZ1](bugs/RZ1.md). A new test covers the wait of an only node. |
 | `backup_test.cc` partitions the client from all machines | As strict. Replicas now relay a client's proof, so a revert without a witness needs that. |
 | `ReplacementIsRetriedWhileAVoterJoinsANewPrimary` | As strict. The assertion holds in every round; only the precondition is retried. |
@@ -26,6 +26,33 @@ Each added or tightened simulated test passed with 100 seeds, and each such test
 | The added waits and either-replica conditions of the other replica tests | Setup only. No assertion changed. |
 | The changed tests of the mount, the pools and free space | As strict or stricter, from their differences alone. |
 
+## The second review
+
+Another independent model-run review repaired the tests that had been judged weaker. Each repaired test of real processes passed 10 times on a saturated machine.
+
+| Test | Weakness | Repair |
+|---|---|---|
+| `test_a_silent_mount_delays_updates_only_until_its_expiry` | It allowed 50 s for a timeout of 3 s. | All its updates together must end within the documented 1.5 times the silent mount's timeout. The writer's own timeout is 1000 s. |
+| `test_a_timed_out_update_undoes_no_later_write_of_another_mount` | The later write had only committed when the late update arrived. | A second case lets that write return during the partition, as before. |
+| `test_manager_restarts_on_an_empty_disk_while_another_is_down` | It asserted nothing in the state that it names. | For 4 s no manager may lead, as [QY2](bugs/QY2.md) requires, and the nodes must commit. |
+| `test_old_majority_waits_for_the_current_replica` | The case with one node was gone. | It is back. The node must wait, as [KZ1](bugs/KZ1.md) requires, and a salvage must keep every update. |
+| `SmallSyncsBesideACheckpointStayShort` | Its bound rose from 100 to 150 ms. The product never met 100 ms there: it takes 118 ms, because the prewriting of a segment adds a second window. | 100 ms without that writer, and 125 ms with it. Both measure 1,418 ms without the fix of [CZ4](bugs/CZ4.md). |
+| `fault_disk` | A sync of `log.tail` succeeded in `sync_error` and `power_off`, and `sync_error` kept its data. | It fails and discards the data like any other sync. `test_fault_injection.py` checks that, and that a stalled or frozen disk completes no submitted sync. |
+
+| Change | Verdict |
+|---|---|
+| The restored scenarios with `ManagerProof` | As strict or stricter. Each former assertion remains in the case with etcd, or in the one with two nodes. |
+| `MINITX_TEST_PROXIES` | No assertion changed, and the default mode starts the same processes. |
+| The salvage and journal checks of the promise check | Stricter. Each history that had a violation still has one. |
+| `consensus.pml` with `REBUILD` | As strict. The three earlier checks of the suite have the same state counts as in 0.5.0. |
+| `free_space_test.cc`, `test_mount_sizes.py` | Stricter: an expected failure and a tolerated `ESTALE` became assertions. |
+
+| Intermittent test | Cause | Change |
+|---|---|---|
+| `test_manager_stores_persisted_lsns_while_replicas_run` | It sampled `persisted_lsn` before the last records were confirmed, and the manager stores only every 500 ms. With syncs of 30 to 90 ms, the sampled value was never stored in 2 of 4 runs. The log of the first failure was not available. | It waits for `last_lsn`, which is at least as high. |
+| `DurableLoopOverSeveralNodesNeedsOneSyncPerCommit` | With syncs of 40 ms, the loop of a sole replica has a second state with [three syncs per commit](bugs/KB13.md). | That case keeps 0.425 over 1,000 syncs, in place of 100, and needs 0.3 over the first 100. So it is weaker for the first 100 syncs. The lowest rates of 500 seeds were 0.46 and 0.33. The other cases are unchanged. |
+| `OverlappingPairsOfWordsDoNotBlockEachOther/1` | Not reproduced with 3,200 seeds, and a seed always gives the same result. The largest latency has a median of 52 ms and reached 99 ms in 1,200 seeds, so a rare schedule probably exceeds the bound of 100 ms. | None |
+
 ## The earlier list
 
 | Test or check | Verdict |
@@ -34,7 +61,7 @@ Each added or tightened simulated test passed with 100 seeds, and each such test
 | One listed update excused eight | Restored: each listed attempt explains one operation. |
 | No campaign detects a missing journal seal | Open. Only the scripted test guards it. |
 | Shared journals never meet single-disk faults | Open for a journal that several nodes share. The scenarios below add such faults beside one follower's journal. |
-| Journal faults could pass without a journal | Restored for the two faults of the suite. Open for `destroy_journal`. |
+| Journal faults could pass without a journal | Restored for the two faults of the suite. Open for `destroy_journal`, which the suite does not run. On a saturated machine it reached its check in 3 of 5 tries, so a required count would be intermittent. |
 | Three regression seeds are stale | They guard nothing in particular, but each bug has a scripted test: see [KB4](bugs/KB4.md), [SIM1](bugs/SIM1.md) and `ValidReplacementIsNotRefused`. |
 | Skips count as success | Already fixed: they fail with `CI=true` as root. |
 | Markers with `is_race` | Open, and now about 20. Each covers only its bug's assertion, but PAD1 could still appear unnoticed. |

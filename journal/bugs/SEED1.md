@@ -28,7 +28,7 @@ with the same seeds, except for one seed that had failed for the cause above. `M
 became a follower. A second case now gives the abandoned primary a higher ballot, and fails without those checks with each of 60 seeds.
 
 **Not covered here.** `RunningManagerAsksAClientThroughAReplica` and `OldJournalIsDamage` (seed 62) show bugs of the product.
-With seed 57, `DurableLoopOverSeveralNodesNeedsOneSyncPerCommit` measures 0.42 commits per sync, below its limit of 0.425; the cause is unknown.
+With seed 57, `DurableLoopOverSeveralNodesNeedsOneSyncPerCommit` measures 0.42 commits per sync, below its limit of 0.425; [KB13](KB13.md) has the cause.
 
 **Cost.** None: the product is unchanged.
 

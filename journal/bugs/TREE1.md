@@ -13,4 +13,5 @@ The attempt found its own changed nodes by address alone, so the tree had a cycl
 
 **Cost.** None.
 
-**Test.** That test, repeated: 4 of 4,300 runs crashed before the fix, and 0 of 9,948 after it. No deterministic test exists.
+**Test.** `PoolTest.ASplitThatClaimsBlocksOfItsOwnTreeIsRepeated`, which crashes in each run without the fix, and so confirms the cause.
+The model test crashed in 4 of 4,300 runs before the fix, and in 0 of 9,948 after it.

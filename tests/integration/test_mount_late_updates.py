@@ -15,7 +15,7 @@ pytestmark = requires_fuse
 
 
 @pytest.fixture
-def separable_files(tmp_path):
+def separable_files(tmp_path, client_timeout):
     """Descriptors of one file on two mounts, and a context that cuts the first mount off."""
     if not can_create_namespaces():
         pytest.skip("cannot create a network namespace")
@@ -33,7 +33,7 @@ def separable_files(tmp_path):
         run_program(*on_server, MINITX, "up", "--dir", directory, "--format")
         left, right = tmp_path / "left", tmp_path / "right"
         stack.enter_context(mount_file_system(cluster, right, prefix=on_server))
-        options = ["--timeout", "1s", "--client-timeout", "1000s"]
+        options = ["--timeout", "1s", "--client-timeout", client_timeout]
         stack.enter_context(mount_file_system(cluster, left, *options, prefix=on_client))
         (right / "file").write_bytes(b"old")
         local, other = (
@@ -43,15 +43,20 @@ def separable_files(tmp_path):
         yield local, other, network.drop_packets([(client, server)])
 
 
+@pytest.mark.parametrize("client_timeout, has_returned", [("1000s", False), ("3s", True)])
 @pytest.mark.parametrize("call", [(os.pwrite, b"one", 0), (os.ftruncate, 1), (os.utime, (1, 1))])
-def test_a_timed_out_update_undoes_no_later_write_of_another_mount(separable_files, call):
+def test_a_timed_out_update_undoes_no_later_write_of_another_mount(
+    separable_files, call, has_returned
+):
     local, other, partition = separable_files
     function, *arguments = call
     # TCP delivers the update after the partition.
     with ThreadPoolExecutor(1) as writer, partition:
         assert_io_error(function, local, *arguments)
-        # This call commits at once, and then waits for the first mount.
+        # This call commits at once, and then waits for the first mount or its expiry.
         written = writer.submit(os.pwrite, other, b"two", 0)
+        if has_returned:
+            assert written.result() == 3
         wait_until(lambda: os.pread(other, 3, 0) == b"two", "the commit")
         expected = os.fstat(other)
     assert written.result() == 3

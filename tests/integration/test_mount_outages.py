@@ -231,8 +231,8 @@ def test_a_silent_mount_delays_updates_only_until_its_expiry(single_node, tmp_pa
     """
     left, right = tmp_path / "left", tmp_path / "right"
     with (
-        mount_file_system(single_node, right),
-        mount_file_system(single_node, left, "--client-timeout", "3s") as mount,
+        mount_file_system(single_node, right, "--client-timeout", "1000s"),
+        mount_file_system(single_node, left, "--client-timeout", "10s") as mount,
     ):
         (right / "file").write_bytes(b"old")
         with start_script(script, left / "file") as process, contextlib.ExitStack() as stack:
@@ -241,7 +241,10 @@ def test_a_silent_mount_delays_updates_only_until_its_expiry(single_node, tmp_pa
             stack.callback(mount.kill)
             mount.send_signal(signal_number)
             commands = "echo new >file && echo end >>file && chmod 600 file && cat file && rm file"
+            start_time = time.monotonic()
             assert run_program("sh", "-c", commands, directory=right, timeout=50) == "new\nend\n"
+            # All updates together stay within the documented limit of one.
+            assert time.monotonic() - start_time < 1.5 * 10
 
 
 def test_a_timed_out_write_overwrites_no_later_write_of_its_mount(single_node, tmp_path):

@@ -152,9 +152,10 @@ def test_manager_stores_persisted_lsns_while_replicas_run(cluster):
     with minitx.connect(cluster.cluster_file) as client:
         increment_counters(client.create_session(), 0)
     wait_until(lambda: is_synced(cluster), "the syncs of node 0")
-    persisted_lsn = cluster.get_primary(0)["persisted_lsn"].to_bytes(8, "little")
+    # persisted_lsn can still lag, and the manager does not store each of its values.
+    last_lsn = cluster.get_primary(0)["last_lsn"].to_bytes(8, "little")
     wait_until(
-        lambda: any(persisted_lsn in path.read_bytes() for path in state_file.parent.iterdir()),
+        lambda: any(last_lsn in path.read_bytes() for path in state_file.parent.iterdir()),
         "the persisted LSN in the manager's state",
     )
     cluster.stop("--kill", "--manager", 0)
@@ -297,9 +298,9 @@ def test_client_detects_a_reverted_cluster_that_reuses_a_ballot(
         salvage_old_copy(cluster, allocate_cluster())
 
 
-def test_old_majority_waits_for_the_current_replica(start_cluster):
-    # Node 1 shows that the reverted replicas have not moved the manager.
-    cluster = start_cluster(node_count=2, node_size="8MiB")
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_old_majority_waits_for_the_current_replica(start_cluster, allocate_cluster, node_count):
+    cluster = start_cluster(node_count=node_count, node_size="8MiB")
     cluster.run("exec", "add 0 0 1")
     wait_until(lambda: is_synced(cluster), "the syncs of node 0")
     copy_directories(cluster, "old", "node-0-[01]")
@@ -311,7 +312,15 @@ def test_old_majority_waits_for_the_current_replica(start_cluster):
     for arguments in [("--manager", 0), ("--replica", 0), ("--replica", 1)]:
         start_processes(cluster, *arguments)
     assert cluster.run("read", 0, 0, 8, "--timeout", "1s", check=False).returncode == 1
-    cluster.start()
+    if node_count == 2:
+        cluster.start()
+    else:
+        # Only a second node shows that the reverted replicas have not moved the manager.
+        start_processes(cluster)
+        expect_waiting_node(cluster)
+        target = allocate_cluster()
+        salvage_cluster(cluster, target)
+        cluster = target
     assert read_counter_as_new_client(cluster, 0) == 1 + WRITE_COUNT
 
 

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 from counter_load import CounterLoad
@@ -79,7 +80,12 @@ def test_manager_restarts_on_an_empty_disk_while_another_is_down(cluster, hosts,
         cluster.stop("--kill", "--manager", 0)
         shutil.rmtree(cluster.directory / "data" / "manager-0")
         cluster.start("--manager", 0)
-        # The former machine of manager 0 could be a majority with manager 2.
+        # The former machine of manager 0 could be a majority with manager 2, so no manager leads,
+        # also after the 2 s from which restarted managers count. The nodes keep serving.
+        end_time = time.monotonic() + 4
+        while time.monotonic() < end_time:
+            load.wait_for_commits()
+            assert "leader" not in [each["role"] for each in cluster.get_status()["managers"]]
         if is_replaced:
             cluster.run("replace", "--manager", 2, "--with", hosts[0].rpartition(".")[0] + ".9")
         else:

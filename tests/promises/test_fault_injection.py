@@ -76,6 +76,32 @@ def test_failed_write_leaves_no_data(disk, tmp_path, mode, code):
     assert b"x" not in path.read_bytes()
 
 
+@pytest.mark.parametrize("mode", ["sync_error", "power_off"])
+def test_sync_of_the_tail_file_fails_like_any_other(disk, tmp_path, mode):
+    path = tmp_path / "mount" / "log.tail"
+    with path.open("wb", 0) as file:
+        disk.send_command("sync")
+        file.write(b"x" * BLOCK_BYTES)
+        disk.send_command(mode)
+        with pytest.raises(OSError) as error:
+            os.fdatasync(file)
+    assert error.value.errno == errno.EIO
+    assert (tmp_path / "backing" / path.name).read_bytes() != b"x" * BLOCK_BYTES
+
+
+@pytest.mark.parametrize("mode", ["heal", "stall", "freeze"])
+def test_submitted_sync_of_the_tail_file_needs_a_working_disk(disk, tmp_path, mode):
+    path = tmp_path / "mount" / "log.tail"
+    with path.open("wb", 0) as file:
+        for command in ["latency 0", "sync", mode]:
+            disk.send_command(command)
+        file.write(b"x" * BLOCK_BYTES)
+        os.fdatasync(file)
+        disk.send_command("power_off")
+    is_durable = (tmp_path / "backing" / path.name).read_bytes() == b"x" * BLOCK_BYTES
+    assert is_durable == (mode == "heal")
+
+
 def test_dropped_link_is_silent_until_healed():
     if not can_create_namespaces():
         pytest.skip("creating network namespaces is not permitted")

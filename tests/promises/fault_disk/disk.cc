@@ -38,7 +38,7 @@ int Disk::write(const FileHandle& file, const char* data, size_t length, off_t o
 
 int Disk::sync_file(const File& file) {
   Lock lock(mutex_);
-  if (file.has_background_syncs) {
+  if (file.has_background_syncs && mode_ != "sync_error" && mode_ != "power_off") {
     complete_background_syncs();
     background_syncs_.push_back(
         {file.inode, last_id_, std::chrono::steady_clock::now() + latency_});
@@ -128,13 +128,14 @@ int Disk::sync_writes(Lock& lock, const Filter& filter) {
 }
 
 void Disk::complete_background_syncs() {
-  if (mode_ != "heal" && mode_ != "full") return;
+  if (mode_ == "stall" || mode_ == "freeze") return;
   const auto now = std::chrono::steady_clock::now();
   background_syncs_.remove_if([&](const BackgroundSync& sync) {
     if (sync.end_time > now) return false;
-    commit_writes([&](const UnsyncedWrite& each) {
+    const Filter filter = [&](const UnsyncedWrite& each) {
       return each.file->inode == sync.inode && each.id <= sync.last_id;
-    });
+    };
+    mode_ == "sync_error" ? discard_writes(filter, 1.0) : commit_writes(filter);
     return true;
   });
 }

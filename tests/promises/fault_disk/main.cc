@@ -21,7 +21,7 @@
 // A replica writes log.tail to the page cache, and only submits its syncs. FUSE would block each
 // write behind a whole sync, and a local file system at most behind the write of its page. That
 // file therefore takes writes even in a freeze, and its sync returns at once, but takes effect only
-// when any other sync would.
+// when any other sync would. In sync_error it fails and discards its data like any other.
 #define FUSE_USE_VERSION 35
 #include <fcntl.h>
 #include <fuse.h>

@@ -272,6 +272,31 @@ TEST_F(PoolTest, TheLastCloseKeepsThreeExtentsInTheInode) {
   expect_consistent();
 }
 
+TEST_F(PoolTest, ASplitThatClaimsBlocksOfItsOwnTreeIsRepeated) {
+  // The root is full, and its leaves have 51, 51 and 98 extents.
+  write_fragments(file_, 200);
+  Volume& volume = fs_->get_volume();
+  const Bytes inode = run_task(
+      volume.channel.read(get_inode_address(file_), sizeof(Inode), volume.channel.make_deadline()));
+  const auto leaves = list_used_entries(get_extent_root(parse_bytes<Inode>(inode)).entries);
+  ASSERT_EQ(leaves.size(), 3);
+  std::vector<WrittenExtent> extents;
+  for (uint64_t index = 0; index < 10; ++index) {
+    extents.push_back({run_task(fs_->allocate_extent(file_, 1)),
+                       leaves[2].file_offset + (2 * index + 1) * kBlock, kBlock});
+  }
+  // As from a stale bitmap: the parent of the split leaf gets that leaf's own block.
+  for (const size_t index : {2, 1}) {
+    volume.free_space.add_candidate_bits(
+        Table::kBlocks, volume.geometry[Table::kBlocks].get_bits(leaves[index].address));
+  }
+  run_task(fs_->publish_extents(file_, extents));
+  EXPECT_EQ(run_task(fs_->get_attributes(file_)).block_count, 5);
+  EXPECT_EQ(run_task(start_process()->get_attributes(file_)).external_bytes, 210 * kBlock);
+  EXPECT_EQ(get_used_block_count(), 210);
+  expect_consistent();
+}
+
 class PublishAndRenameTest : public PoolTest {
  protected:
   Task<> publish_frame(const std::string& old_name, RenameMode mode) {

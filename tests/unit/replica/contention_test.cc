@@ -139,13 +139,13 @@ TEST(HotWordOverloadTest, GoodputSurvivesTheCpuTimeOfWaitingUpdates) {
 
 TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
   for (const Duration sync_latency : {8ms, 40ms}) {
-    const auto measure_commits_per_sync = [&](size_t replica_count) {
+    const auto measure_commits_per_sync = [&](size_t replica_count, int sync_count = 100) {
       return measure_contention({.replica_count = replica_count,
                                  .private_node_count = 2,
                                  .ack = Acknowledgment::kDurable,
                                  .session_count = 8,
                                  .warm_up = 20 * sync_latency,
-                                 .duration = 100 * sync_latency,
+                                 .duration = sync_count * sync_latency,
                                  .sync_latency = sync_latency,
                                  .has_bystander = false})
                  .commits_per_second *
@@ -153,7 +153,10 @@ TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
     };
     EXPECT_GT(measure_commits_per_sync(2), 0.85);
     // A node's only replica also syncs a confirmation.
-    const double commits_per_sync = measure_commits_per_sync(1);
+    // Three syncs of 40 ms outlast a reservation. Each late update then fails, and its vote delays
+    // the next commit by a sync. The start can leave the loop in that state for dozens of commits.
+    EXPECT_GT(measure_commits_per_sync(1), 3 * sync_latency < 100ms ? 0.425 : 0.3);
+    const double commits_per_sync = measure_commits_per_sync(1, 1000);
     EXPECT_GT(commits_per_sync, 0.425);
     EXPECT_KNOWN_BUG("KB13", EXPECT_GT(commits_per_sync, 0.85));
   }

@@ -91,11 +91,11 @@ TEST(CheckpointRateTest, SlowFramesDoNotEnlargeTheWindow) {
   EXPECT_GT(replica.storage->get_statistics().checkpoint_count, 0);
 }
 
-// An early result is safe after the one sync that its submission has started.
-TEST(CheckpointRateTest, SmallSyncsBesideACheckpointStayShort) {
+// Returns the longest sync of a small frame during a checkpoint, on a disk with syncs of 42 ms.
+Duration measure_syncs_beside_checkpoint(const StorageOptions& options) {
   SimulatedWorld world(1);
-  TestReplica replica(world, {});
-  ASSERT_THAT(replica.start(), IsOk());
+  TestReplica replica(world, options);
+  EXPECT_THAT(replica.start(), IsOk());
   replica.append_write(0, Bytes(8 << 20, 'x'));
   replica.sync_log();
   world.run_for(1s);
@@ -111,7 +111,15 @@ TEST(CheckpointRateTest, SmallSyncsBesideACheckpointStayShort) {
     replica.sync_random_writes(1);
     max_latency = std::max<Duration>(max_latency, world.get_time() - start_time);
   }
-  EXPECT_LT(max_latency, 150ms) << "max_latency_ms=" << max_latency / 1ms;
+  return max_latency;
+}
+
+// An early result is safe after one sync, to which each background writer adds a window of 40 ms.
+TEST(CheckpointRateTest, SmallSyncsBesideACheckpointStayShort) {
+  // The log stays in one segment, so only the checkpoint writes.
+  EXPECT_LT(measure_syncs_beside_checkpoint({.min_segment_bytes = 4 << 20}) / 1.0ms, 100);
+  // The prewriting of a segment is a second writer.
+  EXPECT_LT(measure_syncs_beside_checkpoint({}) / 1.0ms, 125);
 }
 
 TEST(CheckpointRateTest, WindowGrowsOnADiskWithALongAndVaryingLatency) {
