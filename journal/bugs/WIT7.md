@@ -11,9 +11,10 @@ A replica now tells the client whether it reaches the leader, and keeps the conn
 
 **Rejected.** Waiting one attempt per server, which is 22 minutes with 600 replicas. Noticing a silent manager sooner: with a heartbeat every 1 or 1.5 s, or a timeout of 250 or 500 ms, hundreds of 4,000 clients left the busy manager of `OnePollFindsTheWitnessAmongThousandsOfClients`.
 
-**Still open.** With more than 32 replicas, the replicas of one host are tried in turn. A connection to the leader that falls silent in the last 3.5 s before the poll also makes a client miss it.
-No wait removes that interval, but 0.85 s of it precede the registration of the last replica, which a wait of 3.9 s would cover.
+**Second fix.** A connection to the leader that fell silent in the last 3.5 s before the poll also made a client miss it. No earlier wait removes that interval, but the leader knows that a peer has not replied. It then polls once more, 4.9 s later.
+That showed a further flaw: a busy leader could spend the whole timeout on sending 4,000 requests, and end the poll before it read any reply. The timeout now starts in the next pass.
 
+**Still open.** With more than 32 replicas, the replicas of one host are tried in turn. A connection that is reset just before the poll looks like the exit of its client, which then has less than one attempt.
 A process that uses half of its descriptor limit opens no parallel connections; see [QZ1](QZ1.md).
 
 Three designs for the replicas of one host were worked out, and none was built. With c connections, a client needs n / c attempts for n replicas, so each trades the wait against the load.
@@ -24,6 +25,7 @@ Three designs for the replicas of one host were worked out, and none was built. 
 | At least 32 groups, whatever the hosts | 43 s for that host. Its 4,000 clients would make 64,000 handshakes per second whenever no manager leads. |
 | Try all replicas of a host at once after a timeout there | An overloaded host would get 600 times the handshakes. |
 
-**Cost.** Up to 128 more connections per client while it reaches no leader. 2.25 s more per restart for each further 128 hosts.
+**Cost.** Up to 128 more connections per client while it reaches no leader. 2.25 s more per restart for each further 128 hosts. 4.9 s more per restart beside a paused or silent client or replica.
 
-**Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss` and `ClientBehindManySilentHostsIsAsked`. `ClientReachesTheOnlyAnsweringReplicaOfAHost` is an expected failure.
+**Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss`, `ClientBehindManySilentHostsIsAsked` and `SilentLeaderLinkTest`. `ClientReachesTheOnlyAnsweringReplicaOfAHost` is an expected failure.
+`SilentClientsDelayARestartByOneMorePoll` and the tests with `pause_beyond_client_poll` allow exactly those 4.9 s more.

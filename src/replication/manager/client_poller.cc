@@ -10,6 +10,11 @@ ClientPoller::PeerId ClientPoller::add_peer(MessageChannel& channel) {
   return poll_.add_peer([&channel](const ProofRequest& request) { channel.send(request); });
 }
 
+void ClientPoller::remove_peer(PeerId peer_id) {
+  is_poll_incomplete_ |= poll_.is_running();
+  poll_.remove_peer(peer_id);
+}
+
 void ClientPoller::record_reply(PeerId peer_id, const ProofReply& reply) {
   // Thousands of replies can take the manager longer than the timeout. New clients have no proofs,
   // so a stream of them extends nothing.
@@ -32,11 +37,13 @@ void ClientPoller::extend_reconnection_period() {
       compute_deadline(reconnection_start_time_, options_.client_reconnect_timeout);
 }
 
+Duration ClientPoller::compute_reconnection_delay(int64_t attempt_count) const {
+  if (!is_rule_enabled(SafetyRule::kWitnessReconnection)) return Duration::zero();
+  return attempt_count * options_.witness_attempt_timeout + options_.client_reconnect_timeout;
+}
+
 void ClientPoller::poll_node(NodeId node_id, TimePoint attach_time, std::function<void()> on_done) {
-  const Duration delay =
-      is_rule_enabled(SafetyRule::kWitnessReconnection)
-          ? attempt_count_ * options_.witness_attempt_timeout + options_.client_reconnect_timeout
-          : Duration::zero();
+  const Duration delay = compute_reconnection_delay(attempt_count_);
   requests_[node_id] = {.min_start_time = attach_time + delay, .on_done = std::move(on_done)};
   if (!is_polling_) timer_.defer([this] { start_poll(); });
 }
@@ -76,19 +83,32 @@ void ClientPoller::start_poll() {
   }
   std::vector<NodeId> node_ids = advance_requests(PollState::kQueued, PollState::kRunning);
   is_polling_ = true;
+  is_poll_incomplete_ = false;
   poll_start_time_ = scheduler_.get_time();
-  start_poll_timeout();
+  // Sending thousands of requests can take this pass longer than the timeout.
+  timer_.start_after(kNextPassDelay, [this] { start_poll_timeout(); });
   poll_.start_poll(std::move(node_ids), [this] { timer_.defer([this] { finish_poll(); }); });
 }
 
 void ClientPoller::start_poll_timeout() {
-  timer_.start_at(compute_deadline(poll_start_time_, options_.client_reply_timeout),
-                  [this] { poll_.finish_poll(); });
+  timer_.start_at(compute_deadline(poll_start_time_, options_.client_reply_timeout), [this] {
+    is_poll_incomplete_ = true;
+    poll_.finish_poll();
+  });
 }
 
 void ClientPoller::finish_poll() {
   is_polling_ = false;
   timer_.defer([this] { start_poll(); });
+  const bool needs_repetition =
+      is_poll_incomplete_ && is_rule_enabled(SafetyRule::kWitnessReconnection);
+  for (auto& [node_id, request] : requests_) {
+    if (!needs_repetition || request.state != PollState::kRunning || request.is_repeated) continue;
+    request.state = PollState::kQueued;
+    request.is_repeated = true;
+    // A client needs less than one attempt more to notice that its connection is silent.
+    request.min_start_time = poll_start_time_ + compute_reconnection_delay(attempt_count_ + 1);
+  }
   for (const NodeId node_id : advance_requests(PollState::kRunning, PollState::kEnded)) {
     // The callback may erase its request.
     std::exchange(requests_.at(node_id).on_done, nullptr)();

@@ -24,7 +24,7 @@ class ClientPoller {
   // A peer is a client, or a replica that asks its own clients. `channel` must stay valid until
   // remove_peer.
   PeerId add_peer(MessageChannel& channel);
-  void remove_peer(PeerId peer_id) { poll_.remove_peer(peer_id); }
+  void remove_peer(PeerId peer_id);
   void record_reply(PeerId peer_id, const ProofReply& reply);
 
   // Sets how many attempts a client may need, by count_witness_attempts.
@@ -37,6 +37,7 @@ class ClientPoller {
   // Runs `on_done`, in a later event, after a poll that has started after this call. A client may
   // reach only the replica that has registered at `attach_time`, so the poll also starts only once
   // every client has had the time to notice a dead connection and to try every host.
+  // If a peer misses that poll, a second one follows once it could have reached another server.
   void poll_node(NodeId node_id, TimePoint attach_time, std::function<void()> on_done);
   // Resets the node's state to PollState::kNotRequested.
   void forget_node(NodeId node_id) { requests_.erase(node_id); }
@@ -47,8 +48,11 @@ class ClientPoller {
     PollState state = PollState::kQueued;
     TimePoint min_start_time;
     std::function<void()> on_done;
+    bool is_repeated = false;
   };
 
+  // Returns the time in which a client makes `attempt_count` attempts to connect.
+  Duration compute_reconnection_delay(int64_t attempt_count) const;
   // Returns the time `timeout` from now, but at most max_client_wait after `start_time`.
   TimePoint compute_deadline(TimePoint start_time, Duration timeout) const;
   // Returns std::nullopt if no request is queued.
@@ -69,6 +73,8 @@ class ClientPoller {
   TimePoint poll_start_time_;
   // From the start of a poll until finish_poll.
   bool is_polling_ = false;
+  // That poll has timed out, or has lost a peer.
+  bool is_poll_incomplete_ = false;
   // Pending while a request is queued or a poll is running.
   Timer timer_;
 };

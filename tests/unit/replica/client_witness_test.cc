@@ -3,6 +3,7 @@
 
 #include "protocol/witness_link.h"
 #include "unit/known_bugs.h"
+#include "unit/replica/late_witness.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -348,13 +349,37 @@ TEST_F(ClientWitnessTest, FailoverAsksNoClient) {
   EXPECT_EQ(request_count_, 0);
 }
 
-TEST_F(ClientWitnessTest, SilentClientsDelayARestartByOneTimeout) {
+// The parameter is the milliseconds from the restart until the partition.
+class SilentLeaderLinkTest : public ClientWitnessTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SilentLeaderLinkTest, ClientThatLosesTheLeaderJustBeforeThePollIsAsked) {
+  const SimulatedDisk::Snapshot old_disk = [&] {
+    start_cluster(1, 8);
+    read_counter();
+    for (const TestMachine& machine : machines_) {
+      if (machine.node_id.value_or(0) == 0) continue;
+      world_.get_network().partition_hosts(client_process_.get_host_name(), machine.address);
+    }
+    return get_replica(0).disk.take_snapshot();
+  }();
+  increment_counter();
+  restart_on_snapshot(get_replica(0), old_disk);
+  world_.run_for(GetParam() * 1ms);
+  partition_client_from_managers();
+  EXPECT_FALSE(can_new_client_read());
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SilentLeaderLinkTest, testing::Values(0, 700, 1400, 2100, 2600));
+
+TEST_F(ClientWitnessTest, SilentClientsDelayARestartByOneMorePoll) {
   start_cluster(3);
   increment_counter();
   add_readers(2);
   other_clients_[0].process.pause();
   other_clients_[1].process.lose_power();
-  EXPECT_LT(measure_restart(), get_poll_delay() + manager_options_.client_reply_timeout + 100ms);
+  EXPECT_LT(measure_restart(),
+            get_poll_delay() + kSecondPollDelay + manager_options_.client_reply_timeout + 100ms);
   EXPECT_EQ(read_counter(), 1);
 }
 

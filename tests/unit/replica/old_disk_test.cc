@@ -263,6 +263,8 @@ TEST_P(OldDiskTest, ResumeWithoutAPeerLosesNothing) {
 }
 
 TEST_P(OldDiskTest, AnswerAfterThePromotionPreventsTheFailureEntry) {
+  // The paused witnesses must stay registered beyond the polls of the clients.
+  manager_options_.replica_timeout = 10s;
   update_without_manager();
   start_machine(get_manager());
   kill_node(0);
@@ -313,6 +315,7 @@ TEST_P(OldDiskTest, ProofOfAClientStopsTheNodePermanently) {
   pause_beyond_client_poll(world_, client_process_);
   swap_disks(old_disks_);
   start_machine(get_manager());
+  world_.run_for(kSecondPollDelay);
   expect_wait_reason("durable updates are lost");
   EXPECT_EQ(read_counter(1), 1);
   expect_refused_resume();

@@ -133,7 +133,7 @@ TEST_F(RevertDetectionTest, DataLossEndsARequestThatAwaitsTheStoppedNode) {
   start_machine(get_manager());
   const WorldTime start_time = world_.get_time();
   EXPECT_EQ(execute(counter_read_, {.timeout = 20s}).status.code(), StatusCode::kDataLoss);
-  EXPECT_LT(world_.get_time() - start_time, 5s);
+  EXPECT_LT(world_.get_time() - start_time, kLateWitnessDelay + 750ms);
 }
 
 TEST_F(RevertDetectionTest, IdleClientDetectsALossInAReusedBallot) {
