@@ -72,6 +72,9 @@ class Client {
 
   // Returns the id in cluster.toml, which each restore changes, or 0 if the client has no cluster.
   virtual uint64_t get_cluster_id() { return 0; }
+  // Returns whether `minitx restore` has created this cluster. It is reliable after the first
+  // result.
+  virtual bool is_restored_cluster() { return false; }
 };
 
 }  // namespace minitx

@@ -23,6 +23,8 @@ NODE_COUNT = 3
 WRITER_COUNT = 4
 BULK_OFFSET = 1 << 20
 BLOCK_BYTES = 4096
+# Superblock::pool_cluster_id, which release 0.5.0 left at 0.
+POOL_CLUSTER_ID_OFFSET = (4 << 20) + 56
 # The header of a log frame; only its field "batch bytes" is decoded.
 FRAME_HEADER = struct.Struct("<40xQ8x")
 
@@ -166,8 +168,9 @@ def test_file_system_is_consistent_after_a_restore(
     restore_cluster(backup_directory, replica_count).run("fs", "check")
 
 
+@pytest.mark.parametrize("has_cluster_id", [True, False], ids=["current", "0.5.0"])
 def test_pools_of_a_restored_cluster_need_a_confirmation(
-    start_cluster, backup_directory, restore_cluster, tmp_path
+    start_cluster, backup_directory, restore_cluster, tmp_path, has_cluster_id
 ):
     def run_example(cluster, *arguments):
         command = [BUILD_DIRECTORY / "examples/external_files", cluster.cluster_file, disk]
@@ -177,6 +180,11 @@ def test_pools_of_a_restored_cluster_need_a_confirmation(
     disk.write_bytes(bytes(4096))
     old.run("fs", "pool", "create", "disk", "--size", 4096, "--block-size", 4096)
     assert run_example(old, "put", "disk", "file").returncode == 0
+    if not has_cluster_id:
+        assert any(read_bytes(old, 0, POOL_CLUSTER_ID_OFFSET, 8))
+        transaction = minitx.Minitransaction()
+        transaction.write(0, POOL_CLUSTER_ID_OFFSET, bytes(8))
+        execute(old, transaction)
     old.run("backup", "--output", backup_directory)
     restored = restore_cluster(backup_directory)
     refused = run_example(restored, "get", "file")

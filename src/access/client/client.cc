@@ -38,6 +38,7 @@ class OwningClient final : public Client {
     log_ignored_call(std::shared_ptr(client_)->poll(timeout));
   }
   uint64_t get_cluster_id() override { return client_->get_cluster_id(); }
+  bool is_restored_cluster() override { return get_value_or_log(client_->is_restored_cluster()); }
 
  private:
   const std::shared_ptr<SharedClient> client_;

@@ -7,6 +7,7 @@
 #include "client/cluster_file_reader.h"
 #include "client/connection_drainer.h"
 #include "config/cluster_file.h"
+#include "protocol/restore_marker.h"
 #include "proxy/proxy_network.h"
 
 namespace minitx {
@@ -126,6 +127,13 @@ StatusOr<FailureEpoch> SharedClient::get_failure_epoch() {
   const auto guard = lock();
   if (!guard.ok()) return guard.status();
   return coordinator_->get_failure_epoch();
+}
+
+StatusOr<bool> SharedClient::is_restored_cluster() {
+  const auto guard = lock();
+  if (!guard.ok()) return guard.status();
+  return !list_backup_ids(cluster_id_, coordinator_->get_failure_log().get_entries_after(0))
+              .empty();
 }
 
 Status SharedClient::schedule_callback(Duration delay, std::function<void()> callback) {

@@ -43,6 +43,7 @@ class SharedClient {
   StatusOr<uint32_t> get_node_count();
   StatusOr<uint64_t> get_node_size(NodeId node_id);
   StatusOr<FailureEpoch> get_failure_epoch();
+  StatusOr<bool> is_restored_cluster();
   Status schedule_callback(Duration delay, std::function<void()> callback);
   Status poll(Duration timeout);
 

@@ -95,9 +95,12 @@ Task<> load_superblock(Volume& volume) {
   co_await volume.free_space.load_summary();
   if (superblock.version < kFormatVersion)
     co_await raise_format_version(volume.channel, superblock);
-  volume.pool_cluster_id = superblock.pool_cluster_id;
-  if (superblock.pool_directory != InodeId() && superblock.pool_cluster_id == 0 &&
-      volume.channel.get_client().get_cluster_id() != 0) {
+  Client& client = volume.channel.get_client();
+  volume.has_unconfirmed_pools = superblock.pool_directory != InodeId() &&
+                                 superblock.pool_cluster_id != client.get_cluster_id();
+  // Release 0.5.0 stored no id.
+  if (volume.has_unconfirmed_pools && superblock.pool_cluster_id == 0 &&
+      !client.is_restored_cluster()) {
     co_await store_pool_cluster_id(volume);
   }
   co_return kDone;
@@ -115,23 +118,21 @@ Task<> store_pool_cluster_id(Volume& volume) {
   items.write(0, kSuperblockAddress + offsetof(Superblock, pool_cluster_id),
               view_bytes(cluster_id));
   co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
-  volume.pool_cluster_id = cluster_id;
+  volume.has_unconfirmed_pools = false;
   co_return kDone;
 }
 
 Task<> check_pool_cluster_id(Volume& volume) {
-  // 0 means that the first pool is newer than this client's connection to the cluster.
-  if (volume.pool_cluster_id == 0) co_return kDone;
+  if (!volume.has_unconfirmed_pools) co_return kDone;
   const uint64_t cluster_id = volume.channel.get_client().get_cluster_id();
-  if (volume.pool_cluster_id == cluster_id) co_return kDone;
   const Superblock superblock = co_await read_superblock(volume.durable_channel);
-  volume.pool_cluster_id = superblock.pool_cluster_id;
-  if (volume.pool_cluster_id == cluster_id) co_return kDone;
+  if (superblock.pool_cluster_id == cluster_id) volume.has_unconfirmed_pools = false;
+  if (!volume.has_unconfirmed_pools) co_return kDone;
   co_return make_errno(ENOTRECOVERABLE,
                        "the file system was restored, so the blocks of its pools may have been "
                        "reused; restore the pools' disks to the same moment, and then run `minitx "
                        "fs pool confirm-disks`: cluster_id={:016x} pool_cluster_id={:016x}",
-                       cluster_id, volume.pool_cluster_id);
+                       cluster_id, superblock.pool_cluster_id);
 }
 
 Task<> require_feature(Volume& volume, uint64_t feature, Deadline deadline) {

@@ -41,8 +41,9 @@ struct Volume {
   InodeId root;
   // These bits of Superblock::required_features are known to be durable.
   uint64_t stored_features = 0;
-  // The last read of Superblock::pool_cluster_id.
-  uint64_t pool_cluster_id = 0;
+  // The pools come from a backup, and Superblock::pool_cluster_id was not this cluster's at its
+  // last read.
+  bool has_unconfirmed_pools = false;
   std::mt19937_64 random;
   Cache cache;
   Channel channel;

@@ -65,7 +65,8 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void publish_rollback(SessionId session_id) { sessions_.at(session_id)->publish_rollback(); }
 
   const std::vector<NodeConfig>& get_nodes() const { return links_.get_nodes(); }
-  FailureEpoch get_failure_epoch() const { return durability_.get_failure_log().get_epoch(); }
+  const FailureLog& get_failure_log() const { return durability_.get_failure_log(); }
+  FailureEpoch get_failure_epoch() const { return get_failure_log().get_epoch(); }
   // Counts the unfinished transactions, those past their timeout included.
   size_t get_transaction_count() const { return transactions_.size(); }
 

@@ -21,6 +21,7 @@ class FaultyClient : public Client {
   }
   FailureEpoch get_failure_epoch() override { return cluster_.get_failure_epoch(); }
   uint64_t get_cluster_id() override { return cluster_.get_cluster_id(); }
+  bool is_restored_cluster() override { return cluster_.is_restored_cluster(); }
   void schedule_callback(Duration delay, std::function<void()> callback) override {
     cluster_.schedule_callback(delay, std::move(callback));
   }

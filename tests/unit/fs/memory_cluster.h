@@ -23,6 +23,7 @@ class MemoryCluster : public Client {
   StatusOr<uint64_t> get_node_size(NodeId node_id) override { return nodes_[node_id].size; }
   FailureEpoch get_failure_epoch() override { return failure_epoch_; }
   uint64_t get_cluster_id() override { return cluster_id; }
+  bool is_restored_cluster() override { return cluster_id != 1; }
   void schedule_callback(Duration delay, std::function<void()> callback) override;
   // Runs one event, or else advances the clock to the next timer.
   void poll(Duration timeout) override;

@@ -446,8 +446,10 @@ TEST_F(PoolFaultTest, ARestoredFileOfAnEarlierReleaseMapsNoReusedBlock) {
               view_bytes(uint64_t{0}));
   cluster_.execute_now(items);
   ++cluster_.cluster_id;
-  const bool is_mapped = fs_->wait(start_process()->map_extents(file)).ok();
-  EXPECT_KNOWN_BUG("POOL1", EXPECT_FALSE(is_mapped));
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(fs_->wait(start_process()->map_extents(file)).error().number, ENOTRECOVERABLE);
+  run_task(start_process()->confirm_pool_disks());
+  EXPECT_TRUE(fs_->wait(start_process()->map_extents(file)).ok());
 }
 
 TEST_F(PoolFaultTest, ThePoolsOfAnEarlierReleaseBelongToTheClusterOfTheFirstOpen) {
