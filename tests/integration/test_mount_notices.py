@@ -102,8 +102,47 @@ def test_racing_truncating_opens_leave_no_old_size(file_paths):
                 descriptors = list(executor.map(open_and_append, paths, [b"data", b""]))
                 sizes = set(map(read_kernel_size, descriptors))
                 wrong_count += sizes != {os.fstat(descriptors[0]).st_size}
-    with expect_known_bug("MZ9", is_race=True):
-        assert wrong_count == 0
+    assert wrong_count == 0
+
+
+@pytest.mark.parametrize("extend", [
+    pytest.param(lambda descriptor: os.pwrite(descriptor, b"x", 99), id="write"),
+    pytest.param(lambda descriptor: os.posix_fallocate(descriptor, 0, 100), id="fallocate"),
+])
+def test_a_truncation_that_races_an_extension_leaves_no_old_size(file_paths, extend):
+    left, right = file_paths
+    with (
+        open_descriptor(left, os.O_WRONLY) as writer,
+        open_descriptor(right, os.O_WRONLY) as truncator,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        for _ in range(100):
+            os.ftruncate(truncator, 0)
+            truncation = executor.submit(os.ftruncate, truncator, 1)
+            extend(writer)
+            is_truncated = truncation.done()
+            size = read_kernel_size(writer)
+            truncation.result()
+            assert (size if is_truncated else read_kernel_size(writer)) == right.stat().st_size
+
+
+def test_a_truncation_corrects_a_kernel_whose_own_truncation_is_running(file_paths):
+    """Of two racing truncations, one returns first, and the other kernel then has the old size."""
+    def truncate_and_read_size(descriptor, other_descriptor, size):
+        os.ftruncate(descriptor, size)
+        return read_kernel_size(other_descriptor)
+
+    sizes = set()
+    with (
+        open_descriptor(file_paths[0], os.O_WRONLY) as left,
+        open_descriptor(file_paths[1], os.O_WRONLY) as right,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        for _ in range(20):
+            os.ftruncate(left, 100)
+            sizes.update(executor.map(truncate_and_read_size, [left, right], [right, left], [1, 2]))
+    with expect_known_bug("MZ5", is_race=True):
+        assert sizes <= {1, 2}
 
 
 def test_a_lease_delays_no_stop_of_its_mount(single_node, tmp_path):
@@ -124,7 +163,7 @@ def test_a_lease_delays_no_stop_of_its_mount(single_node, tmp_path):
         wait_until(lambda: fcntl.fcntl(reader, fcntl.F_GETLEASE) == fcntl.F_UNLCK, "the break")
         mount.terminate()
         with contextlib.suppress(subprocess.TimeoutExpired):
-            mount.wait(timeout=3)
+            # The kernel ends an ignored lease after 45 s.
+            mount.wait(timeout=30)
         has_stopped = mount.returncode is not None
-    with expect_known_bug("MZ10", is_race=True):
-        assert has_stopped
+    assert has_stopped

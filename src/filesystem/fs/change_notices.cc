@@ -35,6 +35,7 @@ struct ReferenceSnapshot {
 // The state of one announce_change.
 struct Announcement {
   InodeId inode;
+  ChangeKind kind = ChangeKind::kOther;
   // The state records in which a reference of the inode is expected.
   AddressSet addresses;
   // The nonces of the clients that have yet to acknowledge. Unset before the first search.
@@ -107,14 +108,18 @@ void add_hold_compare(Minitransaction& items, const StoredReference& hold) {
                 view_bytes(hold.reference).substr(0, kConstantHoldBytes));
 }
 
-// Raises the notice counts of the `holds` that have no notice yet, unless one of them is gone.
+// Raises the notice counts of the `holds` that have no notice yet, or whose acknowledgment did not
+// suffice, unless one of them is gone.
 Task<> send_notices(Volume& volume, Announcement& announcement,
                     const std::vector<StoredReference>& holds) {
   const NodeId node_id = announcement.inode.get_node_id();
   Minitransaction items;
   std::vector<uint64_t> tokens;
   for (const StoredReference& hold : holds) {
-    if (announcement.notified_tokens.contains(hold.reference.token)) continue;
+    if (announcement.notified_tokens.contains(hold.reference.token) &&
+        hold.reference.has_pending_notice()) {
+      continue;
+    }
     const uint64_t offset = get_offset(hold.address) + offsetof(Reference, first_offset);
     add_hold_compare(items, hold);
     items.add(node_id, offset, 1);
@@ -147,9 +152,11 @@ Task<std::vector<StoredReference>> advance_announcement(Volume& volume,
       nonces.insert(nonce);
   }
   for (const StoredReference& hold : holds) {
+    const uint32_t count = announcement.kind == ChangeKind::kTruncation
+                               ? hold.reference.get_exact_update_count()
+                               : hold.reference.get_applied_update_count();
     // The counts wrap around, so a hold's count must lie between the first and the current one.
-    if (hold.reference.get_applied_update_count() - announcement.update_count <=
-        snapshot.update_count - announcement.update_count) {
+    if (count - announcement.update_count <= snapshot.update_count - announcement.update_count) {
       nonces.erase(hold.reference.client.nonce);
     }
   }
@@ -174,8 +181,9 @@ Task<> release_if_expired(Volume& volume, StoredReference hold,
 
 }  // namespace
 
-Task<> announce_change(Volume& volume, InodeId inode, std::function<bool()> is_cancelled) {
-  Announcement announcement = {inode};
+Task<> announce_change(Volume& volume, InodeId inode, ChangeKind kind,
+                       std::function<bool()> is_cancelled) {
+  Announcement announcement = {inode, kind};
   if (const auto use = volume.state.inode_uses.find(inode.generation);
       use != volume.state.inode_uses.end()) {
     const std::vector<Address>& addresses = use->second.reference_addresses;
@@ -230,10 +238,12 @@ Task<ChangeNotice> read_change_notice(Volume& volume, InodeId id) {
   co_return notice;
 }
 
-Task<> acknowledge_change_notice(Volume& volume, ChangeNotice notice) {
+Task<> acknowledge_change_notice(Volume& volume, ChangeNotice notice,
+                                 std::optional<uint32_t> exact_update_count) {
   const auto use = volume.state.inode_uses.find(notice.attributes.inode.generation);
   if (use == volume.state.inode_uses.end() || use->second.holds.empty()) co_return kDone;
   use->second.applied_update_count = notice.attributes.update_count;
+  if (exact_update_count) use->second.exact_update_count = *exact_update_count;
   // Opens and closes can replace the hold faster than a notice is applied.
   const StoredReference& hold = use->second.holds.back().stored;
   const std::array counts = {notice.attributes.update_count,
@@ -244,6 +254,9 @@ Task<> acknowledge_change_notice(Volume& volume, ChangeNotice notice) {
   items.write(get_node_id(hold.address),
               get_offset(hold.address) + offsetof(Reference, last_offset),
               view_bytes(counts).substr(0, count * sizeof(uint32_t)));
+  items.write(get_node_id(hold.address),
+              get_offset(hold.address) + offsetof(Reference, lock_version),
+              view_bytes(use->second.exact_update_count));
   co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
   co_return kDone;
 }

@@ -3,7 +3,11 @@
 // After its commit, the updater finds the mounts' holds on the inode and raises their notice
 // counts. The owner of a hold polls that count together with the inode, applies the attributes, and
 // then stores their update count in its hold. The wait for a client also ends with its last hold,
-// and with its expiry. journal/mount-change-notices.md has the alternatives.
+// and with its expiry.
+//
+// The reply to a running write can raise a kernel's size again after a truncation. So a truncation
+// awaits a second count, which the owner stores once such writes have ended. No write awaits that
+// count, so the waits form no cycle. journal/mount-change-notices.md has the alternatives.
 #pragma once
 
 #include "fs/volume.h"
@@ -11,8 +15,10 @@
 namespace minitx::fs {
 
 // MountInterface documents these functions.
-Task<> announce_change(Volume& volume, InodeId inode, std::function<bool()> is_cancelled);
+Task<> announce_change(Volume& volume, InodeId inode, ChangeKind kind,
+                       std::function<bool()> is_cancelled);
 Task<ChangeNotice> read_change_notice(Volume& volume, InodeId inode);
-Task<> acknowledge_change_notice(Volume& volume, ChangeNotice notice);
+Task<> acknowledge_change_notice(Volume& volume, ChangeNotice notice,
+                                 std::optional<uint32_t> exact_update_count);
 
 }  // namespace minitx::fs

@@ -58,8 +58,9 @@ struct InodeUse {
   bool is_unlinked = false;  // By this client.
   // Oldest first. update_holds keeps at most one.
   std::vector<Hold> holds;
-  // See Reference::get_applied_update_count. Each new hold starts with this value.
+  // See the functions of Reference for these two. Each new hold starts with their values.
   uint32_t applied_update_count = 0;
+  uint32_t exact_update_count = 0;
   // A hint: the addresses at which announce_change last found the references of all clients.
   std::vector<Address> reference_addresses;
 };

@@ -41,13 +41,13 @@ Task<T> detect_mounts(Transaction& transaction, Task<T> attempt, bool& is_open_o
   co_return result;
 }
 
-Task<> wait_for_mounts(Volume& volume, InodeId inode) {
+Task<> wait_for_mounts(Volume& volume, InodeId inode, ChangeKind kind) {
   bool has_timed_out = false;
   const Deadline deadline = volume.channel.make_deadline();
   const std::function<bool()> is_cancelled = [&] {
     return has_timed_out = Deadline::clock::now() >= deadline;
   };
-  co_await announce_change(volume, inode, is_cancelled);
+  co_await announce_change(volume, inode, kind, is_cancelled);
   if (!has_timed_out) co_return kDone;
   co_return make_errno(
       EIO, "the update has committed, but a mount with the open file is silent: inode_number={}",
@@ -63,7 +63,7 @@ std::invoke_result_t<Stage, Transaction&> run_announced_transaction(Volume& volu
     return detect_mounts(transaction, stage(transaction), is_open_on_mount);
   };
   auto result = co_await run_transaction(volume, attempt);
-  if (is_open_on_mount) co_await wait_for_mounts(volume, inode);
+  if (is_open_on_mount) co_await wait_for_mounts(volume, inode, ChangeKind::kOther);
   co_return result;
 }
 template <typename Stage>
@@ -73,7 +73,7 @@ Task<> run_announced_steps(Volume& volume, InodeId inode, Stage stage) {
     return detect_mounts(transaction, stage(transaction), is_open_on_mount);
   };
   co_await run_content_steps(volume, inode, std::ref(attempt));
-  if (is_open_on_mount) co_await wait_for_mounts(volume, inode);
+  if (is_open_on_mount) co_await wait_for_mounts(volume, inode, ChangeKind::kTruncation);
   co_return kDone;
 }
 

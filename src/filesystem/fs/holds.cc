@@ -60,7 +60,7 @@ Task<Hold> add_hold(Transaction& transaction, const InodeUse& use, StateKind kin
   const ClientId client = co_await register_client(transaction.get_volume(), id.get_node_id(),
                                                    transaction.get_deadline());
   Hold hold = co_await create_hold(transaction, get_inode_address(id), client, kind,
-                                   use.applied_update_count);
+                                   use.applied_update_count, use.exact_update_count);
   add_to_reference_count(transaction, id, 1);
   if (open != nullptr) {
     co_await commit_open(transaction, id, *open);

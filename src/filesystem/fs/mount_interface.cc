@@ -212,12 +212,14 @@ Task<ChangeNotice> MountInterface::read_change_notice(InodeId inode) const {
   return fs::read_change_notice(*volume_, inode);
 }
 
-Task<> MountInterface::acknowledge_change_notice(ChangeNotice notice) const {
-  return fs::acknowledge_change_notice(*volume_, notice);
+Task<> MountInterface::acknowledge_change_notice(ChangeNotice notice,
+                                                 std::optional<uint32_t> exact_update_count) const {
+  return fs::acknowledge_change_notice(*volume_, notice, exact_update_count);
 }
 
-Task<> MountInterface::announce_change(InodeId inode, std::function<bool()> is_cancelled) const {
-  return fs::announce_change(*volume_, inode, std::move(is_cancelled));
+Task<> MountInterface::announce_change(InodeId inode, ChangeKind kind,
+                                       std::function<bool()> is_cancelled) const {
+  return fs::announce_change(*volume_, inode, kind, std::move(is_cancelled));
 }
 
 void MountInterface::limit_outcome_waits(Duration timeout) const {

@@ -89,12 +89,14 @@ class MountInterface {
   bool has_hold(InodeId inode) const;
   // Fails with ENOENT unless has_hold(inode).
   Task<ChangeNotice> read_change_notice(InodeId inode) const;
-  // Call once `notice.attributes` are applied.
-  Task<> acknowledge_change_notice(ChangeNotice notice) const;
+  // Call once `notice.attributes` are applied. `exact_update_count` is the newest value for
+  // Reference::get_exact_update_count, if there is one.
+  Task<> acknowledge_change_notice(ChangeNotice notice,
+                                   std::optional<uint32_t> exact_update_count) const;
   // Waits until each other client that accepts notices and has a hold on `inode` has acknowledged
   // attributes from after this call, has released the inode, has expired or has exceeded its
   // client timeout by half. It never fails, and it also ends once `is_cancelled` returns true.
-  Task<> announce_change(InodeId inode, std::function<bool()> is_cancelled) const;
+  Task<> announce_change(InodeId inode, ChangeKind kind, std::function<bool()> is_cancelled) const;
 
   // Ends each running or later wait for an unknown outcome after `timeout`, with EINPROGRESS.
   void limit_outcome_waits(Duration timeout) const;

@@ -74,12 +74,16 @@ struct ReadResult {
   Attributes attributes;
 };
 
+enum class ChangeKind : uint8_t {
+  kOther,
+  // The update may have lowered the size.
+  kTruncation
+};
+
 // A hold of this client and its inode, as of one instant.
 struct ChangeNotice {
   // Returns whether an update of another client waits for an acknowledgment.
-  bool is_pending() const {
-    return hold.reference.get_notice_count() != hold.reference.get_acknowledged_count();
-  }
+  bool is_pending() const { return hold.reference.has_pending_notice(); }
 
   StoredReference hold;
   Attributes attributes;

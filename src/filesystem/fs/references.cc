@@ -210,7 +210,7 @@ Task<Inode> load_referable_inode(Transaction& transaction, InodeId id) {
 }
 
 Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client, StateKind kind,
-                       uint32_t applied_update_count) {
+                       uint32_t applied_update_count, uint32_t exact_update_count) {
   Volume& volume = transaction.get_volume();
   // This precedes the wait, during which `client` can expire.
   const uint64_t epoch = volume.state.hold_epoch;
@@ -224,7 +224,8 @@ Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client,
                                .is_exclusive = has_client && volume.state.accepts_change_notices,
                                .token = token.get_value(),
                                .inode = inode,
-                               .last_offset = applied_update_count};
+                               .last_offset = applied_update_count,
+                               .lock_version = exact_update_count};
   transaction.create(address, view_bytes(reference));
   co_return Hold{{address, reference}, std::move(token), epoch};
 }

@@ -25,7 +25,8 @@ Task<Inode> load_referenced_inode(Transaction& transaction, const StoredReferenc
 Task<Inode> load_referable_inode(Transaction& transaction, InodeId id);
 // Stores a hold on the inode at `inode`. The caller counts it in Inode::reference_count.
 Task<Hold> create_hold(Transaction& transaction, Address inode, ClientId client,
-                       StateKind kind = StateKind::kHold, uint32_t applied_update_count = 0);
+                       StateKind kind = StateKind::kHold, uint32_t applied_update_count = 0,
+                       uint32_t exact_update_count = 0);
 void add_to_reference_count(Transaction& transaction, InodeId id, int64_t delta);
 
 // Returns and expects the list of locks. `inode` comes from load_inode.

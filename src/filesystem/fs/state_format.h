@@ -99,7 +99,7 @@ struct Reference {
   uint64_t last_offset = 0;
   // The locks of an inode form a list that starts at Inode::first_lock.
   LockIndex next_lock = 0;
-  uint32_t lock_version = 0;  // See OwnerLocks::version.
+  uint32_t lock_version = 0;  // See OwnerLocks::version, or get_exact_update_count for a hold.
 
   bool is_hold() const {
     return kind == StateKind::kHold || kind == StateKind::kVersion3Lease ||
@@ -115,8 +115,11 @@ struct Reference {
   }
   uint32_t get_notice_count() const { return first_offset; }
   uint32_t get_acknowledged_count() const { return last_offset >> 32; }
+  bool has_pending_notice() const { return get_notice_count() != get_acknowledged_count(); }
   // The client has applied the attributes with this Inode::update_count.
   uint32_t get_applied_update_count() const { return last_offset; }
+  // The client's kernel will get no size from before this Inode::update_count.
+  uint32_t get_exact_update_count() const { return lock_version; }
   bool has_same_owner(const Reference& other) const {
     return client == other.client && token == other.token;
   }

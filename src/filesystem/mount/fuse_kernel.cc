@@ -10,6 +10,7 @@
 
 #include "fs/mount_interface.h"
 #include "mount/fuse_replies.h"
+#include "mount/signals.h"
 #include "mount/thread_status.h"
 
 namespace minitx::mount {
@@ -55,6 +56,12 @@ Status FuseKernel::attach_session(fuse_session& session, MountLocation location)
   session_ = &session;
   location_ = std::move(location);
   return threads_.add_thread();
+}
+
+void FuseKernel::stop_jobs() {
+  is_stopped_ = true;
+  const std::scoped_lock lock(lease_waiter_mutex_);
+  for (const pid_t thread_id : lease_waiter_ids_) interrupt_thread(thread_id);
 }
 
 bool FuseKernel::is_helper_request(fuse_req_t request) const {
@@ -209,7 +216,13 @@ Task<> FuseKernel::break_leases(NodeLocation location) {
     return run_on_node(location_, location, [&](int descriptor) {
       if (!start_lease_break(descriptor)) return true;
       state.may_deadlock = false;
-      return wait_for_lease_break(descriptor);
+      std::unique_lock lock(lease_waiter_mutex_);
+      lease_waiter_ids_.insert(gettid());
+      lock.unlock();
+      const bool is_broken = wait_for_lease_break(descriptor);
+      lock.lock();
+      lease_waiter_ids_.erase(gettid());
+      return is_broken;
     });
   };
   co_await run_job(job, kHelperTimeout);

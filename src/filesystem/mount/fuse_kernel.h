@@ -8,6 +8,8 @@
 #include <atomic>
 #include <list>
 #include <memory>
+#include <mutex>
+#include <set>
 
 #include "minitx/client.h"
 #include "mount/helper_calls.h"
@@ -22,8 +24,9 @@ class FuseKernel final : public Kernel {
 
   // Call before the first request.
   Status attach_session(fuse_session& session, MountLocation location);
-  // Makes further tasks fail. Requests must be served until !has_jobs().
-  void stop_jobs() { is_stopped_ = true; }
+  // Makes further tasks fail, and ends the waits for leases. Until !has_jobs(), requests must be
+  // served, and this call must be repeated periodically.
+  void stop_jobs();
   bool has_jobs() const { return job_count_ > 0; }
   // Returns whether HelperService must answer the request.
   bool is_helper_request(fuse_req_t request) const;
@@ -78,6 +81,9 @@ class FuseKernel final : public Kernel {
   std::list<RunningRename> renames_;
   // The jobs of invalidate_pages, of which KernelCache runs one for each node.
   absl::flat_hash_map<FuseNodeId, std::shared_ptr<JobState>> opening_jobs_;
+  // The threads in wait_for_lease_break.
+  std::mutex lease_waiter_mutex_;
+  std::set<pid_t> lease_waiter_ids_;
   NotifierPool threads_;
 };
 

@@ -94,17 +94,34 @@ Task<> KernelCache::reply_under_lock(Request& request, NodePointer node, Observa
 
 Task<> KernelCache::apply_notice(NodePointer node, Observation observed) {
   co_await update_nodes(node, observed);
-  if (!node->kernel.needs_reload()) co_return kDone;
+  const bool is_reloaded = co_await try_reload(node, &Node::announcement_count);
+  // The reply to that request corrects the kernel. Until then, only a fetch can lower its size.
+  if (!is_reloaded && node->kernel.is_outdated())
+    co_await run_fetch(node, context_.nodes.get_location(*node));
+  co_return kDone;
+}
+
+Task<bool> KernelCache::wait_for_exact_size(NodePointer node) {
+  KernelInode& kernel = node->kernel;
+  if (node->handle_count == 0) co_return true;
+  if (node->writable_handle_count > 0 && kernel.write_end_offset > kernel.attributes.size)
+    kernel.request_reload();
+  const uint64_t requested_count = kernel.requested_reply_count;
+  co_await try_reload(node, &Node::truncation_count);
+  // A reload times out behind a write that waits for a silent mount.
+  co_return kernel.applied_reply_count >= requested_count || node->announcement_count == 0 ||
+      node->truncation_count > 0;
+}
+
+Task<bool> KernelCache::try_reload(NodePointer node, uint32_t Node::*waiting_request_count) {
+  if (!node->kernel.needs_reload()) co_return true;
   const auto is_reloaded = std::make_shared<bool>(false);
   context_.requests.start_background_task(record_end(reload_attributes(node), is_reloaded));
   const std::function<bool()> is_decided = [&] {
-    return *is_reloaded || node->announcement_count > 0;
+    return *is_reloaded || (*node).*waiting_request_count > 0;
   };
   co_await context_.clock.wait_until(is_decided, context_.options.timeout);
-  // The reply to that request corrects the kernel. Until then, only a fetch can lower its size.
-  if (!*is_reloaded && node->kernel.is_outdated())
-    co_await run_fetch(node, context_.nodes.get_location(*node));
-  co_return kDone;
+  co_return *is_reloaded;
 }
 
 Task<> KernelCache::finish_corrections(NodePointer node) {

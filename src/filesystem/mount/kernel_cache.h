@@ -50,6 +50,10 @@ class KernelCache {
   // Like apply_attributes, for an update of another mount that waits for this call. So it does not
   // wait for the inode lock while a request under that lock waits for other mounts.
   Task<> apply_notice(NodePointer node, Observation observed);
+  // Call after apply_notice. Waits until no earlier write or allocation can leave the kernel with a
+  // size above the file's, and returns false if that is not certain. A truncation under the inode
+  // lock also ends the wait: it may be waiting for the caller, and its reply sets the size.
+  Task<bool> wait_for_exact_size(NodePointer node);
   Task<> finish_corrections(NodePointer node);
 
   // Reads bytes for the page cache. It never waits for an invalidation, which may be waiting for
@@ -87,6 +91,9 @@ class KernelCache {
                                                  size_t length);
   // Finishes the reload that the node needs, if any.
   Task<> reload_attributes(NodePointer node);
+  // Like reload_attributes, but returns false, and leaves the reload running, once the holder of
+  // the inode lock makes `waiting_request_count` positive.
+  Task<bool> try_reload(NodePointer node, uint32_t Node::*waiting_request_count);
   void start_reload(const NodePointer& node);
 
   Context& context_;

@@ -42,8 +42,8 @@ bool has_running_tasks(const SessionData& data) {
 Status serve_until_stopped(Client& client, const SessionData& data, fuse_session& session) {
   Context& context = data.server.context;
   const auto stop_serving = [&] {
-    if (std::exchange(context.is_stopping, true)) return;
     data.kernel.stop_jobs();
+    if (std::exchange(context.is_stopping, true)) return;
     context.library.limit_outcome_waits(Server::kStopTimeout);
   };
   Clock::Time next_periodic_time;
@@ -60,6 +60,7 @@ Status serve_until_stopped(Client& client, const SessionData& data, fuse_session
   while (has_running_tasks(data) && context.clock.get_time() < deadline) {
     client.poll(kPeriodicTaskInterval);
     data.server.run_periodic_tasks();
+    data.kernel.stop_jobs();
   }
   return status;
 }

@@ -82,8 +82,10 @@ struct Node {
   uint32_t handle_count = 0;
   // The last FUSE_FLUSH, unless a write has followed it.
   Clock::Time flush_time = Clock::Time::min();
-  // The requests that wait for other mounts while they have the inode lock.
+  // The requests that wait for other mounts while they have the inode lock, and the truncations
+  // among them.
   uint32_t announcement_count = 0;
+  uint32_t truncation_count = 0;
   uint32_t readable_handle_count = 0;
   uint32_t writable_handle_count = 0;
   uint32_t cached_handle_count = 0;

@@ -1,5 +1,7 @@
 #include "mount/notice_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 namespace minitx::mount {
@@ -18,16 +20,19 @@ constexpr Duration kReleaseTimeout = std::chrono::milliseconds(50);
 
 }  // namespace
 
-Task<> NoticeService::announce_change(Request& request, fs::InodeId inode,
-                                      NodePointer locked_node) {
+Task<> NoticeService::announce_change(Request& request, fs::InodeId inode, NodePointer locked_node,
+                                      fs::ChangeKind kind) {
+  const bool is_truncation = kind == fs::ChangeKind::kTruncation;
   if (locked_node) ++locked_node->announcement_count;
+  if (locked_node && is_truncation) ++locked_node->truncation_count;
   const std::function<bool()> is_cancelled = [&request] { return request.has_reply(); };
-  co_await context_.library.announce_change(inode, is_cancelled);
+  co_await context_.library.announce_change(inode, kind, is_cancelled);
   // The kernel has broken only the leases of the name through which the file was opened.
   for (const NodePointer& node : context_.nodes.list_open_nodes(inode)) {
     if (node != locked_node) co_await wait_for_leases(node);
   }
   if (locked_node) --locked_node->announcement_count;
+  if (locked_node && is_truncation) --locked_node->truncation_count;
   co_return kDone;
 }
 
@@ -94,10 +99,25 @@ Task<> NoticeService::poll_once(PollPointer poll) {
   if (!notice.is_pending() && !has_expired) co_return kDone;
   const Observation observed = {notice.attributes, start_time};
   co_await correct_open_nodes(observed);
-  if (!notice.is_pending()) co_return kDone;
-  co_await context_.library.acknowledge_change_notice(notice);
+  // The stop ends the wait for a lease, whose holder can use its descriptor until the unmount.
+  if (!notice.is_pending() || context_.is_stopping) co_return kDone;
+  // The updates that this acknowledgment releases can be the ones that the task awaits.
+  if (!std::exchange(poll->is_awaiting_exact_sizes, true))
+    context_.requests.start_background_task(
+        record_exact_sizes(poll, notice.attributes.update_count));
+  co_await context_.library.acknowledge_change_notice(notice, poll->exact_update_count);
   poll->activity_time = context_.clock.get_time();
   poll->has_got_notice = true;
+  co_return kDone;
+}
+
+Task<> NoticeService::record_exact_sizes(PollPointer poll, uint32_t update_count) {
+  const absl::Cleanup end_wait = [&] { poll->is_awaiting_exact_sizes = false; };
+  for (const NodePointer& node : context_.nodes.list_open_nodes(poll->inode)) {
+    const bool is_exact = co_await cache_.wait_for_exact_size(node);
+    if (!is_exact) co_return kDone;
+  }
+  poll->exact_update_count = update_count;
   co_return kDone;
 }
 

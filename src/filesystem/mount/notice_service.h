@@ -18,7 +18,8 @@ class NoticeService {
 
   // Call after the commit of `request`, and before its reply. The wait also ends when the request
   // is abandoned. `locked_node` is the node whose inode lock the request has, or null.
-  Task<> announce_change(Request& request, fs::InodeId inode, NodePointer locked_node);
+  Task<> announce_change(Request& request, fs::InodeId inode, NodePointer locked_node,
+                         fs::ChangeKind kind = fs::ChangeKind::kOther);
 
   // Call at each open. Another mount's update is most likely soon after it.
   void start_polling(fs::InodeId inode);
@@ -35,6 +36,9 @@ class NoticeService {
     bool is_running = false;
     // The nonce of the client record of the last poll's hold, or 0.
     uint64_t client_nonce = 0;
+    // See fs::Reference::get_exact_update_count.
+    std::optional<uint32_t> exact_update_count;
+    bool is_awaiting_exact_sizes = false;
   };
   using PollPointer = std::shared_ptr<Poll>;
 
@@ -46,6 +50,8 @@ class NoticeService {
   Task<> run_polls(PollPointer poll);
   Task<> poll_once(PollPointer poll);
   Task<> correct_open_nodes(Observation observed);
+  // Sets Poll::exact_update_count, once no running write can undo the size of that update.
+  Task<> record_exact_sizes(PollPointer poll, uint32_t update_count);
 
   Context& context_;
   KernelCache& cache_;

@@ -9,6 +9,9 @@
 namespace minitx::mount {
 namespace {
 
+// It is ignored by default, so its handler changes nothing for other senders.
+constexpr int kInterruptSignal = SIGURG;
+
 std::atomic<bool> has_stop_signal = false;
 std::atomic<int> device_descriptor = -1;
 std::array<struct sigaction, NSIG> previous_actions;
@@ -30,7 +33,13 @@ void install_stop_handlers() {
     }
   }
   std::signal(SIGPIPE, SIG_IGN);
+  // Unlike std::signal, this omits SA_RESTART.
+  struct sigaction action = {};
+  action.sa_handler = [](int) {};
+  sigaction(kInterruptSignal, &action, nullptr);
 }
+
+void interrupt_thread(pid_t thread_id) { tgkill(getpid(), thread_id, kInterruptSignal); }
 
 bool is_stop_requested() { return has_stop_signal; }
 
