@@ -31,7 +31,7 @@ from mounts import (
     with_mount_modes,
 )
 from promises.clock import FaultClock
-from system_calls import map_privately
+from system_calls import LIBC, map_privately
 
 pytestmark = requires_fuse
 FLOCK_FORMAT = "hhqqi4x"
@@ -471,9 +471,29 @@ def test_a_write_of_another_mount_breaks_a_lease(file_paths, uses_link):
         assert written.result() == 3
 
 
-def test_a_reader_of_another_mount_breaks_a_write_lease(file_paths):
+@with_mount_modes("default", "cache-timeout")
+@pytest.mark.parametrize("name", ["file", "new"])
+def test_a_writer_gets_no_write_lease(file_paths, name):
+    """No reader on another mount could break it."""
+    path = file_paths[0].with_name(name)
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
+        os.close(os.dup(descriptor))
+        with pytest.raises(BlockingIOError):
+            fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+
+
+def test_an_umount_follows_the_close_of_a_writer_at_once(single_node, tmp_path):
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root) as mount:
+        (root / "file").write_bytes(b"x")
+        assert LIBC.umount2(bytes(root), 0) == 0
+        assert mount.wait(timeout=60) == 0
+
+
+@pytest.mark.parametrize(("mount_mode", "mode"), [("default", "r"), ("pid-namespace", "r+")])
+def test_a_reader_of_another_mount_breaks_a_write_lease(file_paths, mode):
     left, right = file_paths
-    with open(left, "r+") as file:
+    with open(left, mode) as file:
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         right.read_bytes()

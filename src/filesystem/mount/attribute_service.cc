@@ -73,6 +73,8 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   if (use == AttributeUse::kSeek) node->kernel.record_locked_request();
   // The kernel sends this request after FUSE_CREATE, within the same open.
   if (node->creating_handle_id != 0) request.record_other_effect();
+  if (node->creating_handle_id != 0 && node->writable_handle_count > 0)
+    co_await context_.kernel.deny_write_leases(node_id);
   if (node->is_directory()) {
     request.mark_as_walk();
     walks_.limit_check_timeout(request);

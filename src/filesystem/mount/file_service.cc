@@ -62,7 +62,8 @@ void FileService::remove_handle(HandleId handle_id) {
   Node& node = *handle.node;
   poller_.stop_polling(handle_id);
   if (handle.is_readable) --node.readable_handle_count;
-  if (handle.is_writable) --node.writable_handle_count;
+  if (handle.is_writable && --node.writable_handle_count == 0)
+    context_.kernel.allow_write_leases(node.id);
   if (handle.access == fs::OpenAccess::kDenyWrite) --node.cached_handle_count;
   if (--node.handle_count == 0 && !node.kernel.has_unexpired_attributes) {
     node.inode->watched_node_ids.erase(node.id);
@@ -114,6 +115,7 @@ Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_fla
                              inode.number);
   }
   const OpenReply reply = add_handle(node, open_flags, options.access);
+  if (handles_.at(reply.handle_id).is_writable) co_await context_.kernel.deny_write_leases(node_id);
   if (!request.send_reply(reply)) remove_handle(reply.handle_id);
   co_return kDone;
 }

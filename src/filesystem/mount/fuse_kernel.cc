@@ -8,7 +8,6 @@
 #include <array>
 #include <csignal>
 
-#include "fs/mount_interface.h"
 #include "mount/fuse_replies.h"
 #include "mount/signals.h"
 #include "mount/thread_status.h"
@@ -62,6 +61,11 @@ void FuseKernel::stop_jobs() {
   is_stopped_ = true;
   const std::scoped_lock lock(lease_waiter_mutex_);
   for (const pid_t thread_id : lease_waiter_ids_) interrupt_thread(thread_id);
+}
+
+void FuseKernel::run_periodic_tasks() {
+  guards_.close_unused_guards(threads_);
+  guards_.close_clone(threads_);
 }
 
 bool FuseKernel::is_helper_request(fuse_req_t request) const {
@@ -227,6 +231,20 @@ Task<> FuseKernel::break_leases(NodeLocation location) {
   };
   co_await run_job(job, kHelperTimeout);
   co_return kDone;
+}
+
+Task<> FuseKernel::deny_write_leases(FuseNodeId node_id) {
+  const std::function<bool()> open_guard = guards_.add_guard(location_, node_id);
+  const fs::KeyedMutex::Guard lock = co_await guard_mutex_.acquire(node_id);
+  if (!open_guard) co_return kDone;
+  const Job job = [open_guard](JobState&) { return open_guard(); };
+  co_await run_job(job, kHelperTimeout);
+  co_return kDone;
+}
+
+void FuseKernel::allow_write_leases(FuseNodeId node_id) {
+  guards_.remove_guard(node_id);
+  guards_.close_unused_guards(threads_);
 }
 
 Task<bool> FuseKernel::is_directory_unlocked(NodeLocation location) {

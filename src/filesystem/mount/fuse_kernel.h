@@ -11,10 +11,12 @@
 #include <mutex>
 #include <set>
 
+#include "fs/mount_interface.h"
 #include "minitx/client.h"
 #include "mount/helper_calls.h"
 #include "mount/kernel.h"
 #include "mount/notifier_pool.h"
+#include "mount/write_lease_guards.h"
 
 namespace minitx::mount {
 
@@ -28,6 +30,8 @@ class FuseKernel final : public Kernel {
   // served, and this call must be repeated periodically.
   void stop_jobs();
   bool has_jobs() const { return job_count_ > 0; }
+  // Call about every 100 ms.
+  void run_periodic_tasks();
   // Returns whether HelperService must answer the request.
   bool is_helper_request(fuse_req_t request) const;
   // Returns the node of the rename_dentry whose rename has caused the request, or 0.
@@ -45,6 +49,8 @@ class FuseKernel final : public Kernel {
   Task<bool> fetch_attributes(NodeLocation location) override;
   Task<bool> force_attributes(NodeLocation location) override;
   Task<> break_leases(NodeLocation location) override;
+  Task<> deny_write_leases(FuseNodeId node_id) override;
+  void allow_write_leases(FuseNodeId node_id) override;
   Task<bool> is_directory_unlocked(NodeLocation location) override;
   Task<PathState> look_up_path(NodeLocation location) override;
   Task<> rename_dentry(DentryRename rename) override;
@@ -84,6 +90,8 @@ class FuseKernel final : public Kernel {
   // The threads in wait_for_lease_break.
   std::mutex lease_waiter_mutex_;
   std::set<pid_t> lease_waiter_ids_;
+  WriteLeaseGuards guards_;
+  fs::KeyedMutex guard_mutex_;  // By node id.
   NotifierPool threads_;
 };
 

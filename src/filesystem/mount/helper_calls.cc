@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <sched.h>
+#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -122,6 +124,21 @@ bool run_on_node(const MountLocation& mount, const NodeLocation& node,
   return is_successful;
 }
 
+std::shared_ptr<void> map_node(const MountLocation& mount, FuseNodeId node_id) {
+  std::shared_ptr<void> mapping;
+  run_on_node(mount, {.id = kRootNodeId}, [&](int root) {
+    // Unlike an open of the root directory, this causes no event of inotify.
+    if (unshare(CLONE_FS) != 0 || fchdir(root) != 0) return false;
+    FileHandle handle = make_file_handle(node_id);
+    const FileDescriptor file(open_by_handle_at(AT_FDCWD, view_file_handle(handle),
+                                                O_RDONLY | O_NONBLOCK | kKeepPagesFlag));
+    void* const address = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, file.get(), 0);
+    if (address != MAP_FAILED) mapping = {address, [](void* start) { munmap(start, 1); }};
+    return true;
+  });
+  return mapping;
+}
+
 PathState walk_path(const MountLocation& mount, const NodeLocation& node) {
   PathState state = PathState::kUnreachable;
   run_on_node(mount, {.id = kRootNodeId}, [&](int root) {
@@ -165,7 +182,7 @@ bool stat_until_applied(int descriptor, HelperReplies& replies) {
 bool drop_pages(int descriptor) { return reopen_file(descriptor, O_RDONLY | O_NONBLOCK) == 0; }
 
 bool start_lease_break(int descriptor) {
-  return reopen_file(descriptor, O_ACCMODE | O_NONBLOCK) == EWOULDBLOCK;
+  return reopen_file(descriptor, O_ACCMODE | O_NONBLOCK | kKeepPagesFlag) == EWOULDBLOCK;
 }
 
 bool wait_for_lease_break(int descriptor) { return reopen_file(descriptor, O_WRONLY) == 0; }

@@ -4,10 +4,12 @@
 // keeps /dev/fuse open after the process is killed, and every user of the mount would then hang.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <atomic>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "mount/helper_replies.h"
@@ -24,6 +26,13 @@ struct MountLocation {
 // other descriptor. Returns false if that fails. It blocks until the mount has served the requests.
 bool run_on_node(const MountLocation& mount, const NodeLocation& node,
                  const std::function<bool(int descriptor)>& action);
+
+// An open with this flag keeps the cached pages. Only a write would show its usual meaning.
+inline constexpr int kKeepPagesFlag = O_DSYNC;
+
+// Opens the node for reading, and returns an inaccessible mapping that keeps it open, or null on an
+// error. It uses run_on_node, and needs CAP_DAC_READ_SEARCH.
+std::shared_ptr<void> map_node(const MountLocation& mount, FuseNodeId node_id);
 
 // These two use run_on_node. The second stores the id of its thread just before the rename.
 PathState walk_path(const MountLocation& mount, const NodeLocation& node);

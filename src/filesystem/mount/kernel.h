@@ -142,6 +142,9 @@ class Kernel {
   // Breaks the leases of F_SETLEASE on the node, and waits for their end, as an open for writing
   // does.
   virtual Task<> break_leases(NodeLocation location) = 0;
+  // From the end of the first function until the second, the node gets no write lease.
+  virtual Task<> deny_write_leases(FuseNodeId node_id) = 0;
+  virtual void allow_write_leases(FuseNodeId node_id) = 0;
   // Returns true only if, at some time during the call, no update had the directory's inode lock.
   virtual Task<bool> is_directory_unlocked(NodeLocation location) = 0;
   // These two move the dentry of a directory. Only the second waits for the kernel's rename lock,

@@ -51,6 +51,7 @@ Status serve_until_stopped(Client& client, const SessionData& data, fuse_session
     if (const Clock::Time now = context.clock.get_time(); now >= next_periodic_time) {
       next_periodic_time = now + kPeriodicTaskInterval;
       data.server.run_periodic_tasks();
+      data.kernel.run_periodic_tasks();
     }
     if (is_stop_requested()) stop_serving();
     return context.is_stopping && !data.kernel.has_jobs();

@@ -183,7 +183,10 @@ Task<> NameService::create_file(Request& request, Name name, uint32_t mode, int 
   }
   const OpenReply file = files_.add_handle(*node, open_flags, access);
   (*node)->creating_handle_id = file.handle_id;
-  if (!request.send_reply(CreateReply{lookups_.make_entry_reply(**node), file})) {
+  CreateReply reply = {lookups_.make_entry_reply(**node), file};
+  // The open then sends FUSE_GETATTR, during which the mount can deny write leases.
+  reply.entry.inode.timeout = {};
+  if (!request.send_reply(reply)) {
     files_.remove_handle(file.handle_id);
     references_.drop_lookups(*node, 1);
   }

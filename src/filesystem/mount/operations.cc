@@ -40,7 +40,7 @@ void dispatch(fuse_req_t handle, Service Server::*service,
 bool serve_helper_open(fuse_req_t request, const fuse_file_info& file) {
   if (!is_helper_request(request)) return false;
   send_fuse_reply(request, OpenReply{.handle_id = kHelperHandleId,
-                                     .keeps_pages = (file.flags & O_ACCMODE) == O_ACCMODE});
+                                     .keeps_pages = (file.flags & kKeepPagesFlag) != 0});
   return true;
 }
 

@@ -62,6 +62,8 @@ class FakeKernel final : public Kernel {
     co_return !has_inode_lock && request_attributes(location.id, /*is_forced=*/true);
   }
   Task<> break_leases(NodeLocation /*location*/) override { co_return kDone; }
+  Task<> deny_write_leases(FuseNodeId /*node_id*/) override { co_return kDone; }
+  void allow_write_leases(FuseNodeId /*node_id*/) override {}
   Task<bool> is_directory_unlocked(NodeLocation /*location*/) override {
     co_return !has_inode_lock;
   }
