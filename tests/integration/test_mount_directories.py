@@ -246,6 +246,23 @@ def test_a_new_name_of_a_directory_gives_eexist(mount_points, mount_mode, create
         assert error_number == errno.EEXIST
 
 
+@pytest.mark.parametrize("is_open", [False, True], ids=["unused", "open"])
+def test_a_moved_directory_gives_eexist_beside_updates_of_its_old_parent(mount_points, is_open):
+    left, right = mount_points
+    for name in ["old", "new"]:
+        (left / name).mkdir()
+    error_numbers = set()
+    with repeat_in_background(lambda index: os.mknod(left / f"old/file{index}")):
+        for name in map(str, range(20)):
+            (left / "old" / name).mkdir()
+            with open_descriptor(left / "old" / name) if is_open else contextlib.nullcontext():
+                (right / "old" / name).rename(right / "new" / name)
+                error_numbers.add(get_error_number(os.mkdir, left / "new" / name))
+    assert error_numbers <= {errno.EEXIST, errno.ESTALE}
+    with expect_known_bug("FW1", is_race=True) if is_open else contextlib.nullcontext():
+        assert error_numbers == {errno.EEXIST}
+
+
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_a_working_directory_has_its_new_path_after_a_lookup_of_the_old(mount_points, is_replaced):
     left, right = mount_points

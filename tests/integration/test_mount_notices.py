@@ -141,7 +141,7 @@ def test_a_truncation_corrects_a_kernel_whose_own_truncation_is_running(file_pat
         for _ in range(20):
             os.ftruncate(left, 100)
             sizes.update(executor.map(truncate_and_read_size, [left, right], [right, left], [1, 2]))
-    with expect_known_bug("MZ5", is_race=True):
+    with expect_known_bug("MZ9", is_race=True):
         assert sizes <= {1, 2}
 
 

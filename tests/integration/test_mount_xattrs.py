@@ -5,7 +5,7 @@ import os
 import subprocess
 
 import pytest
-from mounts import mount_file_system, mount_twice, requires_fuse
+from mounts import mount_file_system, mount_twice, open_descriptor, requires_fuse
 from system_calls import get_error_number
 
 pytestmark = requires_fuse
@@ -102,3 +102,16 @@ def test_a_permission_that_another_mount_revokes_is_enforced(cluster, tmp_path):
             finally:
                 os.seteuid(0)
         assert os.getxattr(right / "file", "user.a") == b"secret"
+
+
+@pytest.mark.parametrize("open_flags", [0, os.O_TRUNC])
+def test_an_update_after_a_chmod_by_another_mount_keeps_the_file_usable(file_paths, open_flags):
+    """The kernel checks the permission for setxattr under the inode lock."""
+    left, right = file_paths
+    with open_descriptor(left, os.O_WRONLY | open_flags) as descriptor:
+        right.chmod(0o600)
+        os.setxattr(descriptor, "user.state", b"running")
+        left.stat()
+        path = f"/proc/self/fd/{descriptor}"
+        assert os.readlink(path) == str(left)
+        os.close(os.open(path, os.O_WRONLY))

@@ -75,10 +75,8 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
   if (node->creating_handle_id != 0) request.record_other_effect();
   if (node->creating_handle_id != 0 && node->writable_handle_count > 0)
     co_await context_.kernel.deny_write_leases(node_id);
-  if (node->is_directory()) {
-    request.mark_as_walk();
-    walks_.limit_check_timeout(request);
-  }
+  if (use == AttributeUse::kStat) request.mark_as_walk();
+  if (node->is_directory()) walks_.limit_check_timeout(request);
   // Every path through a directory needs its attributes, also if it avoids the abandoned name.
   if (!node->is_directory())
     co_await context_.requests.wait_for_abandoned_updates(inode.generation);
@@ -97,7 +95,7 @@ Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, At
     }
   }
   Task<fs::Attributes> correction = use == AttributeUse::kStat
-                                        ? cache_.apply_attributes(node, observed)
+                                        ? cache_.apply_permissions(node, observed)
                                         : cache_.apply_size(request, node, observed);
   const fs::Attributes applied = co_await correction;
   if (node->is_directory() && !request.has_reply())

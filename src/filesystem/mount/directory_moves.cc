@@ -126,6 +126,18 @@ Task<> DirectoryMoves::restore_path(NodePointer parent, Name name) {
   co_return kDone;
 }
 
+Task<> DirectoryMoves::drop_former_dentry(NodePointer node) {
+  const NodePointer parent = context_.nodes.find_node(node->name.parent_id);
+  // A count of 1 is that of the running lookup.
+  if (node->former_names.empty() || node->lookup_count == 1 || node->handle_count > 0 || !parent)
+    co_return kDone;
+  // Each of those calls has the lock of the parent.
+  const bool is_unlocked =
+      co_await context_.kernel.is_directory_unlocked(context_.nodes.get_location(*parent));
+  if (!is_unlocked) co_await context_.kernel.drop_unused_names();
+  co_return kDone;
+}
+
 void DirectoryMoves::expect_retry(const Request& request, const NodePointer& node) {
   if (node->former_names.empty()) return;
   retries_[{request.get_caller().thread_id, node->id}] = {node,

@@ -33,6 +33,9 @@ class DirectoryMoves {
   // Call at each lookup. At such a repetition, it moves the dentry to the directory's new name.
   Task<> restore_path(NodePointer parent, Name name);
 
+  // Call before a lookup returns `node`. The kernel does not repeat a mkdir, mknod, symlink or link
+  // whose lookup cannot move the dentry, so this drops that dentry if nothing uses it.
+  Task<> drop_former_dentry(NodePointer node);
   // Call when `request` has got `node`, or ESTALE because of it.
   void expect_retry(const Request& request, const NodePointer& node);
   // Call at each lookup of `name` in `directory`, and with an empty name at FUSE_GETATTR. It

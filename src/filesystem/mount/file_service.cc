@@ -123,6 +123,8 @@ Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_fla
 Task<> FileService::validate_cached_handle(Request& request, HandleId handle_id) {
   const Handle handle = handles_.at(handle_id);
   Node& node = *handle.node;
+  if (auto error = locks_.check_failed_walks(request.get_caller(), node.get_inode_id(), handle_id))
+    co_return *error;
   const fs::Attributes current = co_await context_.file_system.get_attributes(node.get_inode_id());
   node.inode->record_attributes(request.make_observation(current), context_.clock.get_time());
   if (current.data_version != handle.initial_data_version || current.size != handle.initial_size) {
@@ -153,7 +155,8 @@ Task<> FileService::read_file(Request& request, FuseNodeId node_id, uint64_t off
 Task<> FileService::read_handle(Request& request, HandleId handle_id, uint64_t offset,
                                 size_t length) {
   const NodePointer node = handles_.at(handle_id).node;
-  if (auto error = locks_.check_failed_walks(node->get_inode_id(), handle_id)) co_return *error;
+  if (auto error = locks_.check_failed_walks(request.get_caller(), node->get_inode_id(), handle_id))
+    co_return *error;
   co_return co_await read_file(request, node->id, offset, length, /*fills_pages=*/false);
 }
 
@@ -206,7 +209,8 @@ Task<> FileService::write_file(Request& request, HandleId handle_id, uint64_t of
   record_handle_use(handle_id);
   Handle& handle = handles_.at(handle_id);
   const bool may_continue_call = std::exchange(handle.split_offset, std::nullopt) == offset;
-  if (auto error = locks_.check_failed_walks(node->get_inode_id(), handle_id)) co_return *error;
+  if (auto error = locks_.check_failed_walks(request.get_caller(), node->get_inode_id(), handle_id))
+    co_return *error;
   const fs::Result<fs::WriteMode> mode = select_write_mode(handle, offset, open_flags);
   if (!mode.ok()) co_return mode.error();
   const bool may_continue = *mode == fs::WriteMode::kAppend;

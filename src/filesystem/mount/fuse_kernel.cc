@@ -101,6 +101,10 @@ bool FuseKernel::is_interrupted(RequestId request_id) const {
   return fuse_req_interrupted(static_cast<fuse_req_t>(request_id)) != 0;
 }
 
+std::optional<uint32_t> FuseKernel::find_process_id(ThreadId thread_id) const {
+  return mount::find_process_id(thread_id);
+}
+
 std::optional<bool> FuseKernel::find_fatal_signal(ThreadId thread_id) const {
   return mount::find_fatal_signal(thread_id);
 }

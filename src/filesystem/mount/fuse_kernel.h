@@ -41,6 +41,7 @@ class FuseKernel final : public Kernel {
 
   bool send_reply(RequestId request_id, const Reply& reply) override;
   bool is_interrupted(RequestId request_id) const override;
+  std::optional<uint32_t> find_process_id(ThreadId thread_id) const override;
   std::optional<bool> find_fatal_signal(ThreadId thread_id) const override;
   std::optional<uint64_t> find_capabilities(ThreadId thread_id) const override;
   void expire_attributes(FuseNodeId node_id) override;

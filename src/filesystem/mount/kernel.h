@@ -126,7 +126,8 @@ class Kernel {
   virtual bool send_reply(RequestId request_id, const Reply& reply) = 0;
   // Returns whether the caller has received a signal.
   virtual bool is_interrupted(RequestId request_id) const = 0;
-  // For these two, see thread_status.h.
+  // For these three, see thread_status.h.
+  virtual std::optional<uint32_t> find_process_id(ThreadId thread_id) const = 0;
   virtual std::optional<bool> find_fatal_signal(ThreadId thread_id) const = 0;
   virtual std::optional<uint64_t> find_capabilities(ThreadId thread_id) const = 0;
 

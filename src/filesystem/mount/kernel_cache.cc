@@ -51,6 +51,23 @@ Task<fs::Attributes> KernelCache::apply_attributes(NodePointer node, Observation
   co_return current;
 }
 
+Task<fs::Attributes> KernelCache::apply_permissions(NodePointer node, Observation observed) {
+  const fs::Attributes current = co_await update_nodes(node, observed);
+  if (may_have_pending_reply(*node)) {
+    const Clock::Time start_time = context_.clock.get_time();
+    // The holder of the lock can also be about to apply a forced reply, which would undo a fetch.
+    const std::function<bool()> is_overdue = [&] {
+      return context_.clock.get_time() - start_time >=
+             (node->kernel.has_unapplied_reply() ? kForcedReplyTimeout : kFetchTimeout);
+    };
+    bool is_corrected = co_await try_reload(node, is_overdue);
+    if (!is_corrected) is_corrected = co_await run_fetch(node, context_.nodes.get_location(*node));
+    if (is_corrected) co_return current;
+  }
+  co_await reload_attributes(node);
+  co_return current;
+}
+
 Task<fs::Attributes> KernelCache::apply_size(Request& request, NodePointer node,
                                              Observation observed) {
   const fs::Attributes current = co_await update_nodes(node, observed);
@@ -94,7 +111,8 @@ Task<> KernelCache::reply_under_lock(Request& request, NodePointer node, Observa
 
 Task<> KernelCache::apply_notice(NodePointer node, Observation observed) {
   co_await update_nodes(node, observed);
-  const bool is_reloaded = co_await try_reload(node, &Node::announcement_count);
+  const std::function<bool()> is_announcing = [&] { return node->announcement_count > 0; };
+  const bool is_reloaded = co_await try_reload(node, is_announcing);
   // The reply to that request corrects the kernel. Until then, only a fetch can lower its size.
   if (!is_reloaded && node->kernel.is_outdated())
     co_await run_fetch(node, context_.nodes.get_location(*node));
@@ -107,19 +125,18 @@ Task<bool> KernelCache::wait_for_exact_size(NodePointer node) {
   if (node->writable_handle_count > 0 && kernel.write_end_offset > kernel.attributes.size)
     kernel.request_reload();
   const uint64_t requested_count = kernel.requested_reply_count;
-  co_await try_reload(node, &Node::truncation_count);
+  const std::function<bool()> is_truncating = [&] { return node->truncation_count > 0; };
+  co_await try_reload(node, is_truncating);
   // A reload times out behind a write that waits for a silent mount.
   co_return kernel.applied_reply_count >= requested_count || node->announcement_count == 0 ||
       node->truncation_count > 0;
 }
 
-Task<bool> KernelCache::try_reload(NodePointer node, uint32_t Node::*waiting_request_count) {
+Task<bool> KernelCache::try_reload(NodePointer node, const std::function<bool()>& may_deadlock) {
   if (!node->kernel.needs_reload()) co_return true;
   const auto is_reloaded = std::make_shared<bool>(false);
   context_.requests.start_background_task(record_end(reload_attributes(node), is_reloaded));
-  const std::function<bool()> is_decided = [&] {
-    return *is_reloaded || (*node).*waiting_request_count > 0;
-  };
+  const std::function<bool()> is_decided = [&] { return *is_reloaded || may_deadlock(); };
   co_await context_.clock.wait_until(is_decided, context_.options.timeout);
   co_return *is_reloaded;
 }

@@ -41,6 +41,9 @@ class KernelCache {
   // `node` if its kernel inode stays outdated. Returns the applied attributes, which a reply must
   // use: KernelInode::attributes can already have a size that the kernel still lacks.
   Task<fs::Attributes> apply_attributes(NodePointer node, Observation observed);
+  // Like apply_attributes, for a stat or a permission check. That of setxattr has the inode lock,
+  // and no request shows it, so this does not wait long for that lock.
+  Task<fs::Attributes> apply_permissions(NodePointer node, Observation observed);
   // Like apply_attributes, for a call that has the inode lock and uses the kernel's size next.
   // Fails with ESTALE if that size stays wrong.
   Task<fs::Attributes> apply_size(Request& request, NodePointer node, Observation observed);
@@ -91,9 +94,9 @@ class KernelCache {
                                                  size_t length);
   // Finishes the reload that the node needs, if any.
   Task<> reload_attributes(NodePointer node);
-  // Like reload_attributes, but returns false, and leaves the reload running, once the holder of
-  // the inode lock makes `waiting_request_count` positive.
-  Task<bool> try_reload(NodePointer node, uint32_t Node::*waiting_request_count);
+  // Like reload_attributes, but returns false, and leaves the reload running, once `may_deadlock`
+  // returns true.
+  Task<bool> try_reload(NodePointer node, const std::function<bool()>& may_deadlock);
   void start_reload(const NodePointer& node);
 
   Context& context_;

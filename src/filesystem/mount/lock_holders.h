@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -26,9 +27,9 @@ struct LockHolder {
   LockOwner owner;
   // The handle of the last lock request.
   HandleId handle_id = 0;
-  ThreadId thread_id = kUnknownThreadId;  // Likewise.
-  // Since `grant_time`, that thread has got EIO or EINTR for a path.
-  bool has_failed_walk = false;
+  uint32_t process_id = 0;  // Likewise; 0 outside the mount's PID namespace.
+  // The threads of that process that have got EIO or EINTR for a path since `grant_time`.
+  std::set<ThreadId> failed_thread_ids;
   // The locks that the callers know of. A request that fails after its grant can leave more.
   std::vector<fs::FileLock> reported_ranges;
   // The last time that they got a lock while they had none. No earlier request is under these

@@ -13,6 +13,32 @@ bool may_weaken_locks(const LockHolder& holder, const fs::FileLock& lock) {
          fs::find_excess_lock(holder.reported_ranges, fs::apply_lock(holder.reported_ranges, lock));
 }
 
+// `process_id` is the caller's, if /proc shows it.
+bool may_own_locks(const Caller& caller, std::optional<uint32_t> process_id,
+                   const LockHolder& holder) {
+  if (process_id) return holder.process_id == *process_id;
+  return (caller.thread_id == kUnknownThreadId) == (holder.process_id == 0);
+}
+
+bool has_failed_walk(const LockHolder& holder) {
+  return !holder.failed_thread_ids.empty() && !holder.reported_ranges.empty();
+}
+
+// SQLite's file format reserves these bytes for its locks. Other programs keep a lock, as that of a
+// pid file, for their whole life, and must not lose all updates with one failed lookup.
+bool is_sqlite_lock(const fs::FileLock& lock) {
+  constexpr uint64_t kFirstOffset = uint64_t{1} << 30;
+  constexpr uint64_t kByteCount = 512;
+  return lock.first_offset >= kFirstOffset && lock.last_offset < kFirstOffset + kByteCount;
+}
+
+// SQLite reports EIO from a read as a corrupt database.
+fs::Error make_failed_walk_error(const LockHolder& holder) {
+  return fs::make_errno(
+      ENOLCK, "a lookup has failed under an fcntl lock, which must be released: inode_number={}",
+      holder.inode.number);
+}
+
 }  // namespace
 
 HolderPointer LockService::find_holder(fs::InodeId inode, const LockOwner& owner) const {
@@ -41,20 +67,34 @@ std::vector<HolderPointer> LockService::list_holders(fs::InodeId inode, HandleId
 }
 
 void LockService::record_failed_walk(const Caller& caller) {
+  const std::optional<uint32_t> process_id = context_.kernel.find_process_id(caller.thread_id);
   for (const auto& [key, holder] : holders_) {
-    if (holder->owner.first == fs::LockKind::kRange && holder->thread_id == caller.thread_id)
-      holder->has_failed_walk = true;
+    if (holder->owner.first != fs::LockKind::kRange || !may_own_locks(caller, process_id, *holder))
+      continue;
+    holder->failed_thread_ids.insert(caller.thread_id);
+    failed_holders_.insert(holder);
   }
 }
 
-std::optional<fs::Error> LockService::check_failed_walks(fs::InodeId inode,
+std::optional<fs::Error> LockService::check_failed_walks(const Caller& caller, fs::InodeId inode,
                                                          HandleId handle_id) const {
-  for (const HolderPointer& holder : list_holders(inode, handle_id)) {
-    if (!holder->has_failed_walk || holder->reported_ranges.empty()) continue;
-    // SQLite reports EIO from a read as a corrupt database.
-    return fs::make_errno(
-        ENOLCK, "a lookup has failed under an fcntl lock, which must be released: inode_number={}",
-        inode.number);
+  for (const HolderPointer& holder : failed_holders_) {
+    if (holder->inode == inode && has_failed_walk(*holder) &&
+        (holder->handle_id == handle_id ||
+         may_own_locks(caller, context_.kernel.find_process_id(caller.thread_id), *holder))) {
+      return make_failed_walk_error(*holder);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<fs::Error> LockService::check_update(const Caller& caller) {
+  std::erase_if(failed_holders_, [](const auto& holder) { return !has_failed_walk(*holder); });
+  for (const HolderPointer& holder : failed_holders_) {
+    if (holder->failed_thread_ids.contains(caller.thread_id) &&
+        absl::c_any_of(holder->reported_ranges, is_sqlite_lock)) {
+      return make_failed_walk_error(*holder);
+    }
   }
   return std::nullopt;
 }
@@ -102,7 +142,7 @@ Task<> LockService::acquire_lock(Request& request, NodePointer node, HolderPoint
   if (holder->is_closed || !request.send_success()) co_return kDone;
   if (holder->reported_ranges.empty()) {
     holder->grant_time = context_.clock.get_time();
-    holder->has_failed_walk = false;
+    holder->failed_thread_ids.clear();
   }
   holder->reported_ranges = fs::apply_lock(holder->reported_ranges, lock);
   co_return kDone;
@@ -135,7 +175,7 @@ Task<> LockService::set_lock(Request& request, FuseNodeId node_id, HandleId hand
   while (!request.has_reply()) {
     const HolderPointer holder = find_or_add_holder(node->get_inode_id(), owner);
     holder->handle_id = handle_id;
-    holder->thread_id = request.get_caller().thread_id;
+    holder->process_id = lock.process_id;
     ++holder->running_request_count;
     const fs::Result<> acquired =
         co_await acquire_lock(request, node, holder, lock, waits).capture();

@@ -15,11 +15,15 @@ class LockService {
   LockService(Context& context, KernelCache& cache) : context_(context), cache_(cache) {
     context.requests.set_failed_walk_handler(
         [this](const Caller& caller) { record_failed_walk(caller); });
+    context.requests.set_update_check(
+        [this](const Caller& caller) { return check_update(caller); });
   }
 
   // Call before a read or write. SQLite takes a failed stat under its lock for the absence of a
-  // journal, so this returns ENOLCK until the locks of such a thread on the handle are released.
-  std::optional<fs::Error> check_failed_walks(fs::InodeId inode, HandleId handle_id) const;
+  // journal, so this returns ENOLCK until that process has released its locks of the inode. All
+  // connections of a process share one lock, whatever their threads and descriptors.
+  std::optional<fs::Error> check_failed_walks(const Caller& caller, fs::InodeId inode,
+                                              HandleId handle_id) const;
 
   // In these two, `lock.owner` is the kernel's id.
   Task<> get_lock(Request& request, FuseNodeId node_id, fs::FileLock lock);
@@ -36,6 +40,9 @@ class LockService {
 
  private:
   void record_failed_walk(const Caller& caller);
+  // After a failed stat, SQLite also removes or empties journals before it next reads the database.
+  // So this returns ENOLCK for each update of that thread, while its process has a lock of SQLite.
+  std::optional<fs::Error> check_update(const Caller& caller);
   // Returns null if the owner has no lock on the inode.
   HolderPointer find_holder(fs::InodeId inode, const LockOwner& owner) const;
   HolderPointer find_or_add_holder(fs::InodeId inode, const LockOwner& owner);
@@ -52,6 +59,8 @@ class LockService {
   Context& context_;
   KernelCache& cache_;
   LockHolders holders_;
+  // Includes each holder with locks and LockHolder::failed_thread_ids.
+  std::set<HolderPointer> failed_holders_;
   uint64_t last_holder_id_ = 0;
   fs::KeyedMutex holder_mutex_;  // By LockHolder::id.
   LockWaiter waiter_ = {context_, holders_};

@@ -32,6 +32,7 @@ Task<> LookupService::send_entry(Request& request, Name name, fs::Attributes att
   if (request.has_reply()) co_return kDone;
   const NodePointer node = co_await add_node(name, request.make_observation(attributes));
   if (!link_target.empty()) node->inode->link_target = std::move(link_target);
+  co_await moves_.drop_former_dentry(node);
   moves_.expect_retry(request, node);
   if (!request.has_reply()) walks_.record_result(request.get_caller(), name, node);
   if (!request.send_reply(make_entry_reply(*node))) references_.drop_lookups(node, 1);

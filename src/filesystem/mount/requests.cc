@@ -118,6 +118,8 @@ Task<> RequestTable::wait_for_abandoned_updates_since(Clock::Time min_arrival_ti
 }
 
 Task<> RequestTable::begin_update(Request& request, UpdateKeys keys) {
+  if (auto error = update_check_ ? update_check_(request.get_caller()) : std::nullopt)
+    co_return *error;
   const auto is_blocked = [this](uint64_t key) { return has_abandoned_update(key); };
   while (absl::c_any_of(keys, is_blocked)) co_await wait_for_next_outcome();
   request.update_keys_ = std::move(keys);

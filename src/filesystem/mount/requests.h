@@ -134,6 +134,10 @@ class RequestTable {
     failed_walk_handler_ = std::move(handler);
   }
 
+  // begin_update fails with the error that `check` returns.
+  using UpdateCheck = std::function<std::optional<fs::Error>(const Caller&)>;
+  void set_update_check(UpdateCheck check) { update_check_ = std::move(check); }
+
   // Call periodically.
   void abandon_requests(Duration timeout);
 
@@ -157,6 +161,7 @@ class RequestTable {
   Kernel& kernel_;
   const Clock& clock_;
   std::function<void(const Caller&)> failed_walk_handler_;
+  UpdateCheck update_check_;
   std::list<Request> requests_;
   std::vector<const Request*> abandoned_updates_;
   uint64_t abandoned_count_ = 0;

@@ -1,5 +1,6 @@
 #include "mount/thread_status.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <charconv>
@@ -56,6 +57,13 @@ std::string read_thread_status(ThreadId thread_id) {
 }
 
 }  // namespace
+
+std::optional<uint32_t> find_process_id(ThreadId thread_id) {
+  const std::string status = read_thread_status(thread_id);
+  uint32_t process_id = 0;
+  if (!absl::SimpleAtoi(std::string(find_field(status, "Tgid")), &process_id)) return std::nullopt;
+  return process_id;
+}
 
 std::optional<bool> find_fatal_signal(ThreadId thread_id) {
   const std::string status = read_thread_status(thread_id);

@@ -8,8 +8,9 @@
 
 namespace minitx::mount {
 
-// Both functions return std::nullopt if /proc does not show the thread.
+// These functions return std::nullopt if /proc does not show the thread.
 
+std::optional<uint32_t> find_process_id(ThreadId thread_id);
 // Returns whether a pending signal will end the thread's process.
 std::optional<bool> find_fatal_signal(ThreadId thread_id);
 // Returns the mask of the effective capabilities, which is 0 for a thread in another user

@@ -35,6 +35,7 @@ class FakeKernel final : public Kernel {
   bool is_interrupted(RequestId request_id) const override {
     return static_cast<const Call*>(request_id)->is_interrupted;
   }
+  std::optional<uint32_t> find_process_id(ThreadId thread_id) const override { return thread_id; }
   std::optional<bool> find_fatal_signal(ThreadId /*thread_id*/) const override {
     return has_fatal_signal;
   }

@@ -80,6 +80,28 @@ TEST_F(FileServiceTest, AnInterruptedLookupFailsTheWritesUnderALock) {
   EXPECT_EQ(write_file(handle_id, 0, "new"), 0);
 }
 
+TEST_F(FileServiceTest, AFailedStatOfAFileFailsEachDescriptorOfALockedFile) {
+  const NodeId journal_node_id = create_file(root_, "journal").get_node_id();
+  const FuseNodeId journal_id = get_node_id("journal");
+  const HandleId journal_handle_id = open_file(journal_id, O_RDWR);
+  const HandleId other_handle_id = open_file(node_id_, O_RDWR);
+  const fs::FileLock lock = {.mode = fs::LockMode::kShared, .owner = 1};
+  run_call(server_.locks, &LockService::set_lock, node_id_, open_file(node_id_, O_RDWR), lock,
+           false);
+  cluster_.stopped_node_ids = {journal_node_id};
+  Call& stat = start_call(server_.attributes, &AttributeService::get_attributes, journal_id,
+                          AttributeUse::kStat);
+  stat.is_interrupted = true;
+  run_for(6s);
+  cluster_.stopped_node_ids.clear();
+  EXPECT_EQ(get_error_number(wait_for_reply(stat)), EINTR);
+  EXPECT_EQ(write_file(other_handle_id, 0, "new"), ENOLCK);
+  // The lock is not one of SQLite.
+  EXPECT_EQ(write_file(journal_handle_id, 0, "new"), 0);
+  caller_.thread_id = 2;
+  EXPECT_EQ(write_file(other_handle_id, 0, "new"), 0);
+}
+
 TEST_F(FileServiceTest, AWriteAtAStaleEndOfFileFailsOnce) {
   const HandleId handle_id = open_file(node_id_, O_WRONLY);
   run_task(fs_->append(file_, "new"));

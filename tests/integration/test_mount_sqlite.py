@@ -1,0 +1,77 @@
+"""SQLite takes a failed stat for the absence of a journal, so the mount must fail its next calls."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from mounts import (
+    assert_io_error, make_directory_on_node, mount_file_system, open_descriptor, pause_process,
+    requires_fuse,
+)
+from system_calls import get_error_number
+
+pytestmark = requires_fuse
+# The arguments of lockf for the SHARED lock of SQLite.
+SHARED_LOCK = fcntl.LOCK_SH, 510, (1 << 30) + 2
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(node_count=2, replica_count=1)
+
+
+@pytest.fixture
+def root(cluster, tmp_path):
+    with mount_file_system(cluster, tmp_path / "mount", "--timeout", "5s"):
+        yield tmp_path / "mount"
+
+
+def fail_lookup(cluster, directory):
+    """`directory` is on node 1."""
+    with pause_process(cluster.get_primary(1)["pid"]):
+        assert_io_error(os.stat, directory / "absent")
+
+
+def test_a_failed_lookup_fails_each_connection_of_a_process(cluster, root):
+    """The second connection shares the lock of the first, and has its own thread and descriptor."""
+    directory = make_directory_on_node(root / "directory", 1)
+    with contextlib.ExitStack() as stack:
+        first, second = [
+            stack.enter_context(contextlib.closing(
+                sqlite3.connect(root / "database", isolation_level=None, check_same_thread=False)))
+            for _ in range(2)
+        ]
+        query = "select count(*) from accounts"
+        first.executescript(f"create table accounts(balance); begin; {query};")
+        executor = stack.enter_context(ThreadPoolExecutor(1))
+        executor.submit(fail_lookup, cluster, directory).result()
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            executor.submit(second.execute, query).result()
+        first.execute("commit")
+        assert executor.submit(second.execute, query).result().fetchall() == [(0,)]
+
+
+def test_a_failed_lookup_of_a_super_journal_destroys_no_journal(cluster, root):
+    """These are the calls with which the journal modes DELETE, TRUNCATE and PERSIST end a journal."""
+    directory = make_directory_on_node(root / "directory", 1)
+    journal_path = root / "database-journal"
+    journal_path.write_bytes(b"pages")
+    (root / "database").touch()
+    with (
+        open_descriptor(root / "database", os.O_RDWR) as database,
+        open_descriptor(journal_path, os.O_RDWR) as journal,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        fcntl.lockf(database, *SHARED_LOCK)
+        fail_lookup(cluster, directory)
+        assert get_error_number(os.unlink, journal_path) == errno.ENOLCK
+        assert get_error_number(os.ftruncate, journal, 0) == errno.ENOLCK
+        assert get_error_number(os.pwrite, journal, bytes(5), 0) == errno.ENOLCK
+        assert journal_path.read_bytes() == b"pages"
+        executor.submit((root / "other").write_bytes, b"data").result()
+        fcntl.lockf(database, fcntl.LOCK_UN)
+        journal_path.unlink()
