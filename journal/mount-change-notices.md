@@ -40,8 +40,8 @@ Without that bound, an independent model-run test got `EIO` for each write in su
 | Case | Why |
 |---|---|
 | An update that *races* another mount's: the offset after an append (KB15), `RWF_APPEND` and `RWF_NOAPPEND` (KB2), `EINTR` at the old end (TRUNC1) | FUSE forces these; see below. |
-| A mount that has expired (W34) | A paused process cannot correct its kernel, and no page or size of FUSE has a timeout that these calls check. |
-| A truncation during a `fallocate` or truncation of the other mount | The kernel discards each fetch then, and that call cannot end before its own wait. Its reply corrects the size. |
+| A mount that has expired ([MZ11](bugs/MZ11.md)) | A paused process cannot correct its kernel, and no page or size of FUSE has a timeout that these calls check. |
+| A truncation during a truncation of the other mount | FUSE forces it; see [MZ9](bugs/MZ9-MZ10.md). |
 | An update that has timed out | Its caller got `EIO`. The poll of each open file still applies it within 10 s. |
 
 In a race, two kernels both have the size `n`, and each starts a write before either mount has got a request. `fuse_direct_write_iter` calls `generic_write_checks`, which fixes the offset of an append
@@ -52,5 +52,5 @@ at `i_size`, before its first request. So no protocol between the mounts can pre
   Two loops of bash's `echo data > file` still failed 39 to 47 times in 200 each, and 21 to 36 times before.
 - An `ftruncate` to `n` equals `fuse_do_truncate`, the cleanup of `fuse_direct_IO`. It cannot count as preceding the other update either, because a third mount may have read that update before the call began.
 
-**Tests.** `test_mount_notices.py`, `TheKernelHasTheSizeAfterAnAppendOfALibraryClient`, `test_a_read_at_the_kernel_size_sees_an_append_at_once`, `test_an_idle_private_mapping_shows_a_change_at_once`, `test_an_update_at_an_old_end_of_file_needs_no_repetition`,
+**Tests.** `test_mount_notices.py`, `AMountThatNeverAcknowledgesDelaysAWriteOnlyBriefly`, `TheKernelHasTheSizeAfterAnAppendOfALibraryClient`, `test_a_read_at_the_kernel_size_sees_an_append_at_once`, `test_an_idle_private_mapping_shows_a_change_at_once`, `test_an_update_at_an_old_end_of_file_needs_no_repetition`,
 `test_the_offset_after_an_append_follows_the_size_of_another_mount`, `test_rwf_append_follows_an_extension_by_another_mount`.

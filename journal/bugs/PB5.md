@@ -9,11 +9,22 @@
 **Fix.** At each [notice](../mount-change-notices.md), and at a write through another name, a helper opens the node with `O_ACCMODE | O_NONBLOCK`.
 `break_lease` takes that open for a writer's, but it counts as none. After `EWOULDBLOCK`, the helper waits in a real open for writing; repeating the first open let a holder renew its lease for ever. The write returns after the holder has released its lease, or after the kernel's `lease-break-time` or 1.5 client timeouts.
 
-**What remains.** The lease breaks after the commit of a write and not at its open, so a reader on another mount breaks no write lease. Each open would have to wait for each mount that has the file open, because none knows of its own leases:
-with 4,000 mounts on one library, that is 8 million notices. A mount that may not read and write the file breaks no lease.
+**Write leases.** A lease breaks after the commit of a write and not at an open, so a reader on another mount broke no write lease, and missed what its holder had cached. Each open would have to wait for each mount that has the file open,
+because none knows of its own leases: with 4,000 mounts on one library, that is 8 million notices. But `check_conflicting_open` refuses a write lease while the inode has a second open file. So before an open for writing returns,
+the mount opens the file itself, until the last writer's release. After a create, it does so during the `FUSE_GETATTR` that follows within the same call.
 
-**Cost.** One helper thread for each notice, whose open `inotify` reports.
+| Option for that second file | Result |
+|---|---|
+| Open it in the mount itself | Not built. `FUSE_RELEASE` is asynchronous, so an `umount` right after the last close would give `EBUSY`. |
+| Close it at each `FUSE_FLUSH` | Not built. The close of a duplicate would allow a lease. |
+| Also for readers | Not built. A listener of fanotify opens the file for each event, which would cause the next event without end. |
+| **Open it in a detached clone of the mount, and keep a mapping of it** | It needs `CAP_SYS_ADMIN` and `CAP_DAC_READ_SEARCH`. |
 
-**Tests.** `test_a_write_of_another_mount_breaks_a_lease`, and `test_a_reader_of_another_mount_breaks_a_write_lease`, an expected failure.
+**What remains.** A mount without those capabilities, a covered one, and one with over 16,384 files open for writing still grant write leases. So does a read-only descriptor, whose holder misses only the notification, because it has nothing to write back.
+A mount that may not read and write the file breaks no lease.
 
-An independent model-run reading of the kernel found that the remainder is not forced: `check_conflicting_open` refuses a write lease while another descriptor is open, so one descriptor of the mount per open file would refuse them all. That is not built.
+**Cost.** One helper thread for each notice and for each first open for writing, whose opens `inotify` reports. At a load average of 120, such an open and its close took 2.9 to 4.4 ms against 2.0 to 2.8 ms, and a create 2.7 to 3.6 ms against 2.3 to 3.0 ms (medians of three alternating runs).
+After an `umount`, the mount's process exits up to 0.2 s later.
+
+**Tests.** `test_a_write_of_another_mount_breaks_a_lease`, `test_a_holder_that_renews_its_lease_at_once_starves_no_write`, `test_a_writer_gets_no_write_lease`, `test_an_umount_follows_the_close_of_a_writer_at_once`,
+and `test_a_reader_of_another_mount_breaks_a_write_lease`, an expected failure.

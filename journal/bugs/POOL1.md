@@ -9,8 +9,11 @@
 **Fix.** The superblock names the cluster whose metadata matches the disks, and each restore creates a new cluster id. While the two differ, `map_extents` and `allocate_extent` fail with `ENOTRECOVERABLE`,
 until `minitx fs pool confirm-disks`. Never reusing a block while any backup exists was rejected, because it needs a list of the backups, which are plain directories.
 
-**What remains.** A backup from before the first client of a release after 0.5.0 names no cluster, so its restore looks like an upgrade and is not refused. A wrong confirmation is not detected.
+The superblock of release 0.5.0 names no cluster, so the restore of its backup first looked like an upgrade. A client now adopts such pools only if the failure log has no restore marker of its cluster.
+Release 0.5.0 introduced the pools, and wrote that marker too.
 
-**Cost.** One more step after each restore of a file system with pools, also with a matching snapshot of the disks.
+**What remains.** A wrong confirmation is not detected.
 
-**Tests.** `PoolFaultTest.ARestoredFileMapsNoReusedBlock`, `test_pools_of_a_restored_cluster_need_a_confirmation`.
+**Cost.** One more step after each restore of a file system with pools, also with a matching snapshot of the disks. A cluster that 0.5.0 restored needs it once after its upgrade.
+
+**Tests.** `PoolFaultTest.ARestoredFileMapsNoReusedBlock`, `ARestoredFileOfAnEarlierReleaseMapsNoReusedBlock`, `test_pools_of_a_restored_cluster_need_a_confirmation`.

@@ -627,12 +627,16 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [MX13](MX13.md) | an unprivileged mount stalled for 2 s at a directory with a new mode and name |
 | [MX4](MX4.md) | renames that waited for a node blocked all other renames between directories, for one timeout each |
 | [MX12](MX12.md) | a timed-out write keeps another process's lock on a healthy node (*open*) |
-| [PB5](PB5.md) | a write through another mount or a hard link broke no lease (*open* for readers) |
+| [PB5](PB5.md) | a write through another mount or a hard link broke no lease (*open* for some write leases) |
 | [FY8](FY8.md) | a lock relative to `SEEK_END`, `copy_file_range` and `FIONREAD` missed another mount's append |
 | [FZ5](FZ5.md) | a mount that was cut off only from the node of its record opened files without protection |
 | [FZ6](FZ6.md) | after `fallocate`, `RWF_APPEND` overwrote another mount's bytes |
 | [FZ9](FZ9.md) | an outage longer than `--timeout` made SQLite skip a hot journal |
-| [MZ9, MZ10](MZ9-MZ10.md) | two remainders of the change notices (*open*) |
+| [MZ9, MZ10](MZ9-MZ10.md) | a write undid the size of a racing truncation (*open* for two truncations), and a lease delayed its mount's stop |
+| [MZ11](MZ11.md) | an expired mount gives old bytes through mappings and `sendfile` (*open*) |
+| [KW1, KW2](KW1-KW2.md) | after a failed `stat`, SQLite skipped a journal in a second thread, or removed it |
+| [FW1](FW1.md) | `mkdir` of a moved directory's name gave `ESTALE` beside other updates (*open* for a directory in use) |
+| [FW2](FW2.md) | `setxattr` after another mount's `chmod` stalled, and the open file could not be reopened |
 | [DEEP1](DEEP1.md) | an open directory gave `ESTALE` after a move to a path of more than 4,096 bytes |
 | [FY1](FY1.md) | beside a truncation on the same mount, a copy had the old length and only zeros |
 | [FY2](FY2.md) | a failed asynchronous write undid another mount's `fallocate` |

@@ -15,7 +15,7 @@ from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     assert_io_error, mount_file_system, open_descriptor, pause_process, repeat_in_background,
-    requires_fuse, with_mount_modes,
+    requires_fuse, start_script, with_mount_modes,
 )
 from system_calls import get_error_number, read_kernel_size
 
@@ -143,6 +143,67 @@ def test_a_truncation_corrects_a_kernel_whose_own_truncation_is_running(file_pat
             sizes.update(executor.map(truncate_and_read_size, [left, right], [right, left], [1, 2]))
     with expect_known_bug("MZ9", is_race=True):
         assert sizes <= {1, 2}
+
+
+def test_an_expired_mount_returns_no_old_bytes(single_node, tmp_path):
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    with (
+        mount_file_system(single_node, left.parent, "--client-timeout", "2s") as mount,
+        mount_file_system(single_node, right.parent),
+    ):
+        right.write_bytes(b"old")
+        with open_descriptor(left) as reader, mmap.mmap(reader, 0, mmap.MAP_PRIVATE) as memory:
+            assert memory[:] == b"old"
+            with pause_process(mount.pid):
+                right.write_bytes(b"new")
+                data = memory[:]
+            wait_until(lambda: os.pread(reader, 3, 0) == memory[:] == b"new", "the correction")
+    with expect_known_bug("MZ11"):
+        assert data == b"new"
+
+
+def test_an_append_corrects_a_name_through_which_another_append_is_running(file_paths):
+    paths = [file_paths[0], file_paths[0].with_name("link")]
+    os.link(*paths)
+
+    def append_bytes(descriptor, other_descriptor):
+        for _ in range(200):
+            os.write(descriptor, b"x")
+            finished_writes.append(descriptor)
+            min_size = len(finished_writes)
+            assert read_kernel_size(other_descriptor) >= min_size
+
+    finished_writes = []
+    with (
+        open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND) as first,
+        open_descriptor(paths[1], os.O_WRONLY | os.O_APPEND) as second,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        list(executor.map(append_bytes, [first, second], [second, first]))
+
+
+def test_a_holder_that_renews_its_lease_at_once_starves_no_write(single_node, tmp_path):
+    script = """
+        import contextlib, fcntl, os, signal, sys
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        print("leased")
+        while True:
+            signal.sigwait([signal.SIGIO])
+            fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+            with contextlib.suppress(BlockingIOError):
+                fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    """
+    left, right = tmp_path / "left/file", tmp_path / "right/file"
+    with (
+        mount_file_system(single_node, left.parent, "--client-timeout", "1000s"),
+        mount_file_system(single_node, right.parent, "--timeout", "30s"),
+    ):
+        right.touch()
+        with start_script(script, left) as holder:
+            assert holder.stdout.readline() == "leased\n"
+            right.write_bytes(b"new")
 
 
 def test_a_lease_delays_no_stop_of_its_mount(single_node, tmp_path):

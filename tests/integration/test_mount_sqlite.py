@@ -1,4 +1,4 @@
-"""SQLite takes a failed stat for the absence of a journal, so the mount must fail its next calls."""
+"""SQLite takes a failed stat for the absence of a journal, so its next calls must fail."""
 
 import contextlib
 import errno
@@ -56,7 +56,7 @@ def test_a_failed_lookup_fails_each_connection_of_a_process(cluster, root):
 
 
 def test_a_failed_lookup_of_a_super_journal_destroys_no_journal(cluster, root):
-    """These are the calls with which the journal modes DELETE, TRUNCATE and PERSIST end a journal."""
+    """With these calls, the journal modes DELETE, TRUNCATE and PERSIST end a journal."""
     directory = make_directory_on_node(root / "directory", 1)
     journal_path = root / "database-journal"
     journal_path.write_bytes(b"pages")

@@ -1,0 +1,13 @@
+# FW2: `setxattr` after another mount's `chmod` stalled, and the open file could not be reopened
+
+**Found by** an independent model-run test of the clients and the mount.
+
+**How it showed.** `fsetxattr` on a writable descriptor took 2 s. From then on, `/proc/self/fd` showed the file as deleted, and gave `ESTALE`.
+
+**Cause.** `vfs_setxattr` checks the permission under the inode lock, and that request equals a `stat`. The mount waited for a helper that needs the same lock, and retired the node at its timeout.
+
+**Fix.** Such a request waits only 250 ms for that helper, or 1 s if the kernel may not have applied an earlier `FUSE_SETATTR`. It then corrects the kernel without the lock, and the helper finishes after the call.
+
+**Cost.** That `setxattr` still takes 0.25 or 1 s.
+
+**Test.** `test_an_update_after_a_chmod_by_another_mount_keeps_the_file_usable`.
