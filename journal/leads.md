@@ -34,17 +34,19 @@ Suspected bugs, and whether a test reproduced them.
 | A kill during a migration loses data. | Refuted, as far as tried | 144 upgrades from five releases matched in every byte. |
 | Chains of backup, salvage, `enlarge`, `add-nodes` and `load` lose bytes. | Refuted, as far as tried | 69 generations matched in every byte. |
 | Damaged files, read errors, `resume` or `release` under load give a wrong answer. | Refuted, as far as tried | 1.66 million recorded minitransactions under 3,393 faults on 0.5.0 had no violation. |
+| A restored etcd gives out a revision again. | Reproduced | [ETCD5](bugs/ETCD5.md) |
+| A manager on the copy of a peer's directory counts at once. | Reproduced | [MGR6](bugs/MGR6.md) |
+| A witness arrives after a forced recovery has accepted a reused ballot. | Obsolete | 0.5.0 has no forced recovery. `resume` accepts no loss, and a salvage takes a new cluster id. |
+| The completion of a manager's move counts a replaced replica. | Refuted as a loss, by reading only | The command drops each replica whose replacement an answering one knows, and a majority has one that does. Half of a node can be the replaced replica alone, but the old manager has then ended, and the new one has no quorum of that node until a member returns with the replacement. |
 | A long undo deposes each successor. | Undecided | Two runs did not reach that state. |
 | A converted backup of 0.2.1 applies an aborted update. | Undecided | Eight backups under load had no aborted update among their undecided ones. |
 
 Independent model-run tests also reported these from reading the code. They are undecided.
 
-- A witness might arrive after a forced recovery has accepted a reused ballot.
 - Any copy that restarts for ever might keep extending a graceful stop.
 - A killed editor of root might leave a `cluster.toml.lock` that blocks the other users of a group-writable directory.
 - The checkpoints of several nodes on one disk might add their write windows up.
 - The rename of a journal's link might race with a copy of a running follower's directory.
-- A restored etcd gives out a revision again, so a paused leader's compare-and-swap might succeed.
 - After a restore of etcd, `resume --without HOST` failed and advised the same command, in two runs.
 - A sole replica at its descriptor limit counts as available while new clients time out, and `enlarge` was refused beside one in 2 of 45 runs.
 - Two backups with a `--max-rate` below the write rate had not ended 105 s after some faults, once.
@@ -59,11 +61,9 @@ Independent model-run tests also reported these from reading the code. They are 
 - Lock waits that a mount has abandoned in an outage might cause a false `EDEADLK`.
 - An unprivileged mount without search permission might keep a wrong `..`.
 - Appends starved once beside another mount's truncations, and an unprivileged mount twice gave `ESTALE` for a write beside another mount's renames.
-- The completion of a manager's move ignores the nodes of the stored membership, and so might count a replaced replica.
 - A leader's confirmation of the nodes may come from another node than the one whose size is in doubt.
 - Without a leader, all clients open their further connections at the same instant, which might delay commits.
 - On etcd, a replaced manager and its successor might take over from each other every 10 s.
-- A manager's directory that is a copy of a peer's might count at once.
 - An election might wait for a stalled disk's sync of a generation although another candidate needs none. One of 12 trials still ended in the wait of [RZ1](bugs/RZ1.md).
 - An import might overwrite the old log's entries in `log.tail` just before its manifest commits.
 - `sendfile` beside truncations and `fallocate` stalls the file's calls for 2 s.

@@ -7,9 +7,15 @@
  * node's voters for a proof that it is current. A manager's step is one exchange with an arbitrary
  * set of processes.
  *
+ * With COPY, NEW starts on a copy of the directory of OLD instead, and votes once it has advanced
+ * its generation and the others know that. With UNSEEN_COPY it votes at once, like any restarted
+ * process, and an assertion fails.
+ *
+ * A manager may delay a generation for any time, and a process that lacks one counts nowhere.
+ *
  * Faults: MAX_RESTARTS restarts of replicas on their own disks. With LOST_PROMISE, a restart also
- * loses each promised ballot of which the replica has no record. Only a current manager can repair
- * that, so an assertion then fails.
+ * loses each promised ballot of which the replica has no record, as after a revert or if an election
+ * counted unsynced promises. Only a current manager can repair that, so an assertion then fails.
  *
  * Safety: a primary commits only if its log has every acknowledged record. Each NO_* macro removes
  * one rule, and must make an assertion fail.
@@ -21,8 +27,8 @@
 #ifndef MAX_BALLOT
 #define MAX_BALLOT 3
 #endif
-#ifndef MAX_GENERATION
-#define MAX_GENERATION 2
+#ifndef MAX_GENERATIONS
+#define MAX_GENERATIONS 2
 #endif
 
 #define OLD 2
@@ -30,6 +36,21 @@
 #define CONTAINS(set, id) (((set) >> (id)) & 1)
 #define COUNT(set) (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2) + CONTAINS(set, 3))
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
+/* A generation is 4 * count + bits. The bits are 1 or 2, or 3 for the join of two with one count. */
+#define NEXT(generation, bits) (((generation) | 3) + 1 + (bits))
+/* JOIN ignores the order of the bits, so their first user takes 1. */
+#ifdef NO_JOIN
+#define IS_CANONICAL(number) true
+#else
+#define IS_CANONICAL(number) ((number) % 4 == 1 || CONTAINS(used_generation_set, (number) - 1))
+#endif
+#define IS_UNUSED(number) (generation_count < MAX_GENERATIONS && IS_CANONICAL(number) && \
+                           !CONTAINS(used_generation_set, number))
+#ifdef NO_JOIN
+#define JOIN(left, right) MAX(left, right)
+#else
+#define JOIN(left, right) ((left) != (right) && (left) / 4 == (right) / 4 -> (left) | 3 : MAX(left, right))
+#endif
 #define RANK(id) (4 * replicas[id].log_ballot + replicas[id].log)
 
 /* All generations are those of the directories at the shared address. */
@@ -37,11 +58,11 @@ typedef Replica {
   /* On disk. A log is a set of two records. */
   unsigned log : 2;
   unsigned log_ballot : 2;
-  unsigned own_generation : 2;
-  unsigned highest_generation : 2;
+  unsigned own_generation : 4;
+  unsigned highest_generation : 4;
   unsigned ballot : 2;
   /* In memory. */
-  unsigned generation : 2;
+  unsigned generation : 4;
   bit is_primary;
   bit is_voter;
   bit is_confirmed;
@@ -51,7 +72,7 @@ typedef Replica {
 
 typedef Manager {
   unsigned ballot : 2;
-  unsigned generation : 2;
+  unsigned generation : 4;
   bit is_ballot_confirmed;
 }
 
@@ -59,7 +80,8 @@ Replica replicas[4];
 Manager managers[2];
 
 byte latest_ballot = 1;
-byte acknowledged_records, used_generation_set, restart_count;
+byte acknowledged_records, restart_count, generation_count;
+short used_generation_set, known_generation_set = 1;
 
 hidden byte contact_set, i, j, member_set, voter_set, best_id, has_quorum;
 
@@ -100,7 +122,7 @@ inline exchange_state() {
     if
     :: CONTAINS(contact_set, i) ->
        manager.ballot = MAX(manager.ballot, replicas[i].ballot);
-       manager.generation = MAX(manager.generation, replicas[i].highest_generation)
+       manager.generation = JOIN(manager.generation, replicas[i].highest_generation)
     :: else
     fi
   }
@@ -109,7 +131,7 @@ inline exchange_state() {
   for (i : 0 .. NEW) {
     if
     :: CONTAINS(contact_set, i) &&
-       (i < OLD || (replicas[i].generation == manager.generation && (i == OLD || manager.generation))) ->
+       (i < OLD || (replicas[i].generation == manager.generation && (i == OLD || manager.generation || replicas[i].log_ballot))) ->
        member_set = member_set | (1 << i);
        voter_set = voter_set | (replicas[i].is_voter << i);
        replicas[i].highest_generation = manager.generation;
@@ -117,6 +139,7 @@ inline exchange_state() {
     :: else
     fi
   }
+  known_generation_set = known_generation_set | (((member_set & 3) == 3) << manager.generation);
   has_quorum = COUNT(voter_set) >= 2 || COUNT(member_set) == 3;
   manager.is_ballot_confirmed = manager.is_ballot_confirmed || has_quorum
 }
@@ -160,19 +183,32 @@ inline elect_primary() {
 }
 
 /* The generations of two managers have a random order. A superseded process counts as restarted. */
-inline issue_generation(peer_id, number) {
+inline issue_generation(peer_id, bits) {
   d_step {
-    number <= MAX_GENERATION && number > manager.generation && number > peer.highest_generation &&
-        !CONTAINS(used_generation_set, number) &&
-        (peer.log_ballot == 0 || peer.own_generation < manager.generation) ->
-    used_generation_set = used_generation_set | (1 << number);
-    manager.generation = number;
-    peer.generation = number;
-    peer.highest_generation = number;
+    IS_UNUSED(NEXT(JOIN(manager.generation, peer.highest_generation), bits)) &&
+        (peer.log_ballot == 0 || peer.own_generation != JOIN(manager.generation, peer.highest_generation)) ->
+    manager.generation = NEXT(JOIN(manager.generation, peer.highest_generation), bits);
+    generation_count++;
+    used_generation_set = used_generation_set | (1 << manager.generation);
+    peer.generation = manager.generation;
+    peer.highest_generation = manager.generation;
     peer.is_voter = false;
     peer.is_confirmed = false;
     end_term(peer_id);
     disconnect(peer_id)
+  }
+}
+
+/* Both others have had this generation at some time. Only the process knows the next one at first. */
+inline advance_generation(bits) {
+  d_step {
+    id >= OLD && self.is_confirmed && CONTAINS(known_generation_set, self.generation) &&
+        self.highest_generation == self.generation && IS_UNUSED(NEXT(self.generation, bits)) ->
+    self.generation = NEXT(self.generation, bits);
+    generation_count++;
+    used_generation_set = used_generation_set | (1 << self.generation);
+    self.own_generation = self.generation;
+    self.highest_generation = self.generation
   }
 }
 
@@ -181,7 +217,7 @@ inline replicate(peer_id, commits) {
   d_step {
     self.is_primary && id + peer_id != OLD + NEW && peer.ballot <= self.ballot && peer.is_confirmed &&
         (peer_id < OLD || CONTAINS(self.follower_set, peer_id) ||
-         peer.generation >= self.highest_generation) &&
+         JOIN(peer.generation, self.highest_generation) == peer.generation) &&
         (!commits || acknowledged_records < 3) ->
     if
     :: commits ->
@@ -215,6 +251,29 @@ end:
   :: replicate((id + 1) % 4, true)
   :: replicate((id + 2) % 4, true)
   :: replicate((id + 3) % 4, true)
+  :: advance_generation(1)
+  :: advance_generation(2)
+#if defined(COPY) || defined(UNSEEN_COPY)
+  :: d_step {
+       id == NEW && self.log_ballot == 0 && self.generation == 0 &&
+           replicas[0].highest_generation == replicas[OLD].own_generation &&
+           replicas[1].highest_generation == replicas[OLD].own_generation &&
+           IS_UNUSED(NEXT(replicas[OLD].own_generation, 1)) ->
+       self.log = replicas[OLD].log;
+       self.log_ballot = replicas[OLD].log_ballot;
+       self.ballot = replicas[OLD].ballot;
+       self.generation = replicas[OLD].own_generation;
+#ifdef COPY
+       self.generation = NEXT(self.generation, 1);
+       generation_count++;
+       used_generation_set = used_generation_set | (1 << self.generation);
+       replicas[0].highest_generation = self.generation;
+       replicas[1].highest_generation = self.generation;
+#endif
+       self.own_generation = self.generation;
+       self.highest_generation = self.generation
+     }
+#endif
   :: d_step {
        restart_count < MAX_RESTARTS && self.log_ballot != 0 ->
        restart_count++;
@@ -249,10 +308,8 @@ end:
   :: decide(1 + 2 + 8)
   :: issue_generation(OLD, 1)
   :: issue_generation(OLD, 2)
-  :: issue_generation(OLD, 3)
   :: issue_generation(NEW, 1)
   :: issue_generation(NEW, 2)
-  :: issue_generation(NEW, 3)
   od
 }
 

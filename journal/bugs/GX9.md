@@ -12,4 +12,4 @@
 
 **Cost.** The command must run on the old manager's host. If that host is lost too, the cluster needs a salvage, as it does without the failed move.
 
-**Test.** `test_move_that_one_of_two_replicas_has_stored_is_completed`. `ManagerLeadsAfterAMoveThatOneOfTwoReplicasHasStored` expected the old manager to lead, and now expects the new one to.
+**Test.** `test_move_that_one_of_two_replicas_has_stored_is_completed`. `ManagerLeadsAfterAMoveThatOneOfTwoReplicasHasStored` expected the old manager to lead, and now expects the new one to. `test_move_is_completed_without_the_directory_of_the_old_manager` is an expected failure.

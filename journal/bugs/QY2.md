@@ -6,17 +6,28 @@
 
 **Cause.** Managers had no generations, so there were two leaders. Each issued its own generations to the replicas, and confirmed a restarted replica with records without asking the others.
 
-**Fix.** Two independent rules.
+**Fix.** Four independent rules.
 
 1. The managers' state names the directory that counts at each manager's address. Another one counts only in an election of all managers, or once a majority has stored its generation without it.
 2. A replica's generation has a part for its directory, which the node's replicas store. A process on another directory than the latest votes only once half of the replicas, besides itself, have synced its generation. This holds under any number of leaders, and so also covers a rebuilt sole manager.
+3. A restarted replica advances its directory's generation once the others have synced the present one. It syncs the new one first, so no crash leaves it behind. A copy and its source then differ.
+   Two generations with one count supersede each other; with a plain maximum, `rebuild.pml` fails (`NO_JOIN`).
+4. An election promotes only once half of the replicas have synced their promise. Before, an elector could crash, get the old ballot from the other leader, and commit updates that the winner then truncated.
 
 **Rejected.** Only withdrawing the vote of a superseded manager process: after 2 s it counts again as a restarted one. A check of the primary's generation by its followers: `rebuild.pml` is safe without it.
 
-**Still open.** A copy of a directory has the generation of its source, and a sole manager has no peers, so two leaders remain possible. A process on a copy cannot be told from a restart. Under two leaders a node splits if a replica runs on a copy too,
-or if a replica loses a promise, by a revert or by a crash before its sync (`rebuild.pml` with `LOST_PROMISE`). Closing that needs a quorum of the node for every restarted replica, which gives up each restart beside an absent or excluded one. That was not built.
+**Still open.** A sole manager has no peers, and a copy of a manager's directory is a restart to its peers, so two leaders remain possible. A node of A, B and C then splits in two cases.
 
-**Cost.** Of three managers, an empty one beside an absent one elects no leader; it did after 2 s. An empty replica also waits for one sync of the two others. A replica whose empty directory was seen once needs both others, even if its own directory returns.
+| The side of A and its leader | Looks exactly like | Meanwhile |
+|---|---|---|
+| A copy of C starts, and B is unreachable (`UNSEEN_COPY`). | C has restarted while B is absent. | B and the real C elect under the other leader. |
+| B restarts on a disk from before its promise, and C is unreachable (`LOST_PROMISE`). | B has restarted while C is absent. | C has served under the other leader. |
+
+All disks and messages of that side are equal in both runs. Refusing the first run therefore refuses each restart of a follower beside an absent or excluded replica, which the fault model tolerates.
+
+**Cost.** Of three managers, an empty one beside an absent one elects no leader; it did after 2 s. An empty replica also waits for one sync of the two others.
+A disk that is reverted to before its replica's last start needs both others too. Each restart writes `membership.*` once on every replica of the node, and each election waits for two more syncs.
 
 **Test.** `test_former_manager_gives_a_node_no_second_majority`, `FormerDirectoryGivesNoSecondMajority`, `EmptyDirectoryCompletesNoMajority` and `OnlyTheLastAdmittedDirectoryCompletesAMajority`; `verification/rebuild.pml`, and `consensus.pml` with `REBUILD`.
-`LateManagerRestoresAChangeThatTheLeaderLacks` now reverts a manager's disk in place of emptying it, and `test_manager_restarts_on_an_empty_disk_while_another_is_down` first starts or replaces the absent manager. `CopiedDirectoryGivesNoSecondMajority` is an expected failure.
+`LateManagerRestoresAChangeThatTheLeaderLacks` now reverts a manager's disk in place of emptying it, and `test_manager_restarts_on_an_empty_disk_while_another_is_down` first starts or replaces the absent manager.
+Rules 3 and 4: `CopiedDirectoryGivesNoSecondMajority`, `CrashAfterARestartNeedsNoThirdReplica` and `ElectionNeedsNoPromiseThatACrashCanLose`. `CopyThatOneSideNeverSeesGivesNoSecondMajority` and `RevertedPromiseGivesNoSecondMajority` are expected failures.

@@ -1,12 +1,16 @@
-# QZ2: an empty process that never voted takes the vote from the real directory (open)
+# QZ2: an empty process that never voted took the vote from the real directory
 
 **Found by** an independent model-run test of the fix of [QY2](QY2.md), of which it is a regression.
 
-**How it shows.** Beside an excluded replica, another starts once without its disk, and then with it. The node waits for the excluded one.
+**How it showed.** Beside an excluded replica, another starts once without its disk, and then with it. The node waits for the excluded one.
 Likewise, the old replica of a withdrawn replacement does not count again while a third replica's disk stalls, if the new one has registered.
 
 **Cause.** A directory gets its generation when its process registers. The real directory is then no longer the latest, and needs both other replicas.
 
-**Design, not built.** Store whether a generation was ever confirmed. A second leader may have confirmed it, so that needs the model.
+**Fix.** A new directory is attached without a generation, and gets one only once enough other replicas are present, and have synced its address, to confirm it. Until then it supersedes nobody. `rebuild.pml` allows any delay of a generation, so this is one of its schedules.
 
-**Test.** `ExclusionTest.ReplicaServesAgainAfterAStartWithoutItsDisk` expects the failure of the first form.
+**Rejected.** Storing whether a generation was ever confirmed. A second leader may have confirmed it.
+
+**Cost.** One more write of the managers before such a replica votes. If both other replicas are present, the real directory still needs both to sync its next generation, because they may have confirmed the empty one.
+
+**Test.** `ExclusionTest.ReplicaServesAgainAfterAStartWithoutItsDisk` and `SingleConfigurationTest.OldReplicaCountsAgainAfterItsSuccessorHasRegistered`.

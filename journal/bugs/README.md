@@ -65,7 +65,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [CZ3](CZ3.md) | after a reused ballot, a client called an update durable that no disk had ever had |
 | [KZ4](KZ4.md) | after `poll(0)`, an idle client's new update still stayed unknown for good |
 | [BX3](BX3.md) | after the graceful stop of a sole replica, bytes of other nodes were unreadable |
-| [KZ5](KZ5.md) | after the graceful stop of a replicated node, bytes of other nodes are unreadable (*open*) |
+| [KZ5](KZ5.md) | after the graceful stop of a replicated node, bytes of other nodes were unreadable |
 
 ## Early results
 
@@ -197,6 +197,9 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [ELECT1](ELECT1.md) | a deposed manager refused a valid `replace` |
 | [ETCD2](ETCD2.md) | on etcd, a cut-off standby took the leadership from a leader with more replicas |
 | [ETCD3](ETCD3.md) | on etcd, a replaced leader that keeps half of the nodes stays the leader |
+| [ETCD4](ETCD4.md) | on etcd, the side of a partition without the leader has no failovers (*open*) |
+| [ETCD5](ETCD5.md) | after a restore of etcd, a deposed leader's compare-and-swap could succeed |
+| [MGR6](MGR6.md) | a manager on the copy of a peer's directory counted at once |
 | [GROW1](GROW1.md) | the failure log grows without bound (*open*) |
 | [KB31](KB31.md) | a replaced only manager led again after a restart |
 | [LATE3](LATE3.md) | a manager that moved in a stopped cluster still got a former address |
@@ -246,13 +249,14 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [GX8](GX8.md) | a failed replacement took effect later, and evicted the only current copy |
 | [PD13](PD13.md) | a rebuilt host and its former machine both voted |
 | [QY2](QY2.md) | a rebuilt host with a manager let two sides commit (*partly open*) |
-| [QZ2](QZ2.md) | an empty process that never voted takes the vote from the real directory (*open*) |
+| [QZ2](QZ2.md) | an empty process that never voted took the vote from the real directory |
 | [WIT7](WIT7.md) | a client behind silent servers missed the poll of a restart (*partly open*) |
 | [QZ1](QZ1.md) | while no manager led, the clients' witness connections used up descriptors |
 | [GX9](GX9.md) | after a failed move of the only manager, no manager could run |
 | [CZ5](CZ5.md) | a replica's own delayed registration superseded it |
 | [OZ6](OZ6.md) | without a leader, `status` ignored the nodes that an older file lacked |
 | [KZ1](KZ1.md) | a reverted copy proved a replaced manager current |
+| [KW4, KW5](KW4-KW5.md) | an idle or an added node proved a replaced manager current |
 | [KZ2](KZ2.md) | a replaced sole manager confirmed its old membership |
 | [OZ5](OZ5.md) | `status --check` passed although no standby manager reached a replica |
 | [RZ1](RZ1.md) | a node waited after its new primary had lost the manager link |

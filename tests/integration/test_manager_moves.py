@@ -7,6 +7,7 @@ import tomllib
 
 import pytest
 from counter_load import CounterLoad
+from known_bugs import expect_known_bug
 from local_cluster import MINITX, run_in_background, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from salvaged_clusters import salvage_cluster
@@ -107,8 +108,9 @@ def test_only_manager_does_not_move_with_one_of_two_replicas(allocate_cluster, h
     cluster.wait_until_healthy()
 
 
-def test_move_that_one_of_two_replicas_has_stored_is_completed(allocate_cluster, hosts):
-    cluster = start_on_hosts(allocate_cluster(), hosts[:2], "--replicas", 2)
+def leave_move_incomplete(cluster, hosts):
+    """Returns the arguments of a move that the only running replica of each node has stored."""
+    start_on_hosts(cluster, hosts[:2], "--replicas", 2)
     cluster.wait_until_healthy()
     cluster.run("write", 0, 0, "old", "--timeout", "60s")
     old_text = cluster.cluster_file.read_text()
@@ -118,7 +120,22 @@ def test_move_that_one_of_two_replicas_has_stored_is_completed(allocate_cluster,
     cluster.run(*arguments, "--no-start")
     cluster.cluster_file.write_text(old_text)
     cluster.stop("--host", hosts[1], "--kill")
+    return arguments
 
+
+def test_move_is_completed_without_the_directory_of_the_old_manager(allocate_cluster, hosts):
+    cluster = allocate_cluster()
+    arguments = leave_move_incomplete(cluster, hosts)
+    shutil.rmtree(cluster.directory / "data" / "manager-0")
+    result = cluster.run(*arguments, check=False)
+    assert result.returncode == 0 or "too few replicas answer" in result.stderr
+    with expect_known_bug("GX9"):
+        assert result.returncode == 0
+
+
+def test_move_that_one_of_two_replicas_has_stored_is_completed(allocate_cluster, hosts):
+    cluster = allocate_cluster()
+    arguments = leave_move_incomplete(cluster, hosts)
     # The old manager may still lead beside the other replica.
     assert "start the old manager" in cluster.run(*arguments, check=False).stderr
     result = run_minitx("manager", "--cluster", cluster.cluster_file, check=False, timeout=60)

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import tomllib
 
 import pytest
 from local_cluster import run_minitx, wait_until
@@ -15,22 +16,47 @@ def hosts():
     return reserve_hosts()
 
 
-@pytest.fixture
-def stale_cluster(allocate_cluster, hosts):
-    """A stopped cluster with only the disks of hosts[0], which lack the durable value `new`."""
-    cluster = allocate_cluster()
+def list_host_directories(cluster, host):
+    config = tomllib.loads(cluster.cluster_file.read_text())
+    processes = config["managers"] + [
+        replica for node in config["nodes"] for replica in node["replicas"]]
+    return [cluster.directory / process["data_directory"] for process in processes
+            if process["address"].startswith(f"{host}:")]
+
+
+def is_node_synced(cluster):
+    replicas = cluster.get_status()["nodes"][0]["replicas"]
+    return len({replica[key] for replica in replicas for key in ("last_lsn", "persisted_lsn")}) == 1
+
+
+def make_cluster_stale(cluster, hosts, has_idle_node=False):
+    """Leaves a stopped cluster with only the disks of hosts[0], which lack the durable value `new`.
+
+    With `has_idle_node`, the disks of hosts[1] also remain, but are reverted to before `old`.
+    """
     run_minitx("init", "--dir", cluster.directory, "--data-root", cluster.directory / "data",
-               "--nodes", 1, "--hosts", ",".join(hosts), "--manager-hosts", hosts[0])
+               "--nodes", 1 + has_idle_node, "--hosts", ",".join(hosts),
+               "--manager-hosts", hosts[0])
     # A failover before the stop would move the primary away from hosts[0].
     cluster.add_settings('primary_timeout = "3s"')
     cluster.start("--format")
     cluster.wait_until_healthy()
+    snapshots = {}
+    if has_idle_node:
+        cluster.stop("--host", hosts[1], "--kill")
+        for directory in list_host_directories(cluster, hosts[1]):
+            snapshots[directory] = shutil.copytree(directory, f"{directory}.snapshot")
+        cluster.start()
+        cluster.wait_until_healthy()
     cluster.run("write", 0, 0, "old", "--timeout", "60s")
+    wait_until(lambda: is_node_synced(cluster), "the syncs of node 0")
     assert cluster.get_primary(0)["address"].startswith(f"{hosts[0]}:")
     old_file_text = cluster.cluster_file.read_text()
-    surviving_directories = list_data_directories(cluster)[:2]
+    surviving_directories = list_host_directories(cluster, hosts[0])
 
-    follower_pids = [replica["pid"] for replica in cluster.get_replicas(0, "follower")]
+    follower_pids = [replica["pid"] for node in cluster.get_status()["nodes"]
+                     for replica in node["replicas"]
+                     if not replica["address"].startswith(f"{hosts[0]}:")]
     for pid in follower_pids:
         os.kill(pid, signal.SIGSTOP)
     cluster.run("down", "--host", hosts[0], check=False)
@@ -42,8 +68,15 @@ def stale_cluster(allocate_cluster, hosts):
     cluster.stop("--kill")
     for directory in set(list_data_directories(cluster)) - set(surviving_directories):
         shutil.rmtree(directory)
+    for directory, snapshot in snapshots.items():
+        os.rename(snapshot, directory)
     cluster.cluster_file.write_text(old_file_text)
     return cluster
+
+
+@pytest.fixture
+def stale_cluster(allocate_cluster, hosts):
+    return make_cluster_stale(allocate_cluster(), hosts)
 
 
 def test_salvage_of_a_stale_survivor_is_not_lossless(stale_cluster, hosts):
@@ -51,16 +84,33 @@ def test_salvage_of_a_stale_survivor_is_not_lossless(stale_cluster, hosts):
     assert not report["is_lossless"]
 
 
-def test_resume_from_a_stale_survivor_serves_no_old_bytes(stale_cluster, hosts):
-    cluster = stale_cluster
+def start_servers(cluster):
     cluster.run("up", "--timeout", "1s", check=False)
 
     def has_all_servers():
         status = cluster.get_status()
         return status["managers"][0]["role"] == "leader" and all(
-            replica["role"] != "down" for replica in status["nodes"][0]["replicas"])
+            replica["role"] != "down" for node in status["nodes"] for replica in node["replicas"])
 
     wait_until(has_all_servers, "the start of every server")
+
+
+def test_reverted_copy_of_an_idle_node_proves_no_manager_current(allocate_cluster, hosts):
+    cluster = make_cluster_stale(allocate_cluster(), hosts, has_idle_node=True)
+    assert not cluster.run_json("salvage", "--dry-run", "--without", hosts[2])["is_lossless"]
+    start_servers(cluster)
+    result = cluster.run("read", 0, 0, 3, "--raw", "--timeout", "15s", check=False)
+    assert result.stdout != "old"
+
+
+@pytest.mark.parametrize("adds_node", [False, True])
+def test_resume_from_a_stale_survivor_serves_no_old_bytes(stale_cluster, hosts, adds_node):
+    cluster = stale_cluster
+    start_servers(cluster)
+    if adds_node:
+        result = cluster.run("add-nodes", "--nodes", 1, "--replicas", 1, "--hosts", hosts[0],
+                             check=False)
+        assert "the managers may have been replaced" in result.stderr
     cluster.run("resume", "--without", ",".join(hosts[1:]), "--disks-destroyed",
                 "--timeout", "20s", check=False)
     result = cluster.run("read", 0, 0, 3, "--raw", check=False)

@@ -5,8 +5,9 @@ import pytest
 from verification.spin import check_model
 
 
-def test_every_reachable_state_is_safe():
-    result = check_model("rebuild.pml", "MAX_BALLOT=2 MAX_RESTARTS=1")
+@pytest.mark.parametrize("macros", ["MAX_RESTARTS=1", "MAX_RESTARTS=0 COPY"])
+def test_every_reachable_state_is_safe(macros):
+    result = check_model("rebuild.pml", f"MAX_BALLOT=2 {macros}")
     assert result.returncode == 0, result.stdout + result.stderr
 
 
@@ -14,6 +15,8 @@ def test_every_reachable_state_is_safe():
     "MAX_BALLOT=2 MAX_RESTARTS=1 NO_DIRECTORY_GENERATIONS",
     "MAX_BALLOT=2 NO_STORED_GENERATIONS",
     "MAX_BALLOT=2 MAX_RESTARTS=1 LOST_PROMISE",
+    "MAX_BALLOT=2 MAX_RESTARTS=1 NO_JOIN",
+    "MAX_BALLOT=2 MAX_RESTARTS=0 UNSEEN_COPY",
 ])
 def test_removed_rule_violates_an_assertion(macros):
     result = check_model("rebuild.pml", macros)

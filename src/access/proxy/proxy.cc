@@ -43,6 +43,7 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::start(EventLoop& loop, const ClusterConf
   std::unique_ptr<Proxy> proxy(new Proxy(loop, config.settings));
   const std::string cluster_path = find_credential_path(config, Credential::kCluster);
   const bool serves_servers = cluster_path.empty() || access(cluster_path.c_str(), R_OK) == 0;
+  const auto delegated_ends = std::make_shared<DelegatedLogEnds>();
   while (proxy->threads_.size() < thread_count) {
     // The other threads get clients only once the first has many.
     const bool may_have_few_clients =
@@ -51,7 +52,7 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::start(EventLoop& loop, const ClusterConf
         proxy->threads_.emplace_back(),
         RelayThread::start(config, serves_servers ? Credential::kCluster : Credential::kClient,
                            may_have_few_clients ? kMinRelayedLocalClientCount : 0, proxy->pacers_,
-                           create_delegates));
+                           delegated_ends, create_delegates));
   }
   MINITX_ASSIGN_OR_RETURN(
       ProxyListeners listeners,

@@ -34,7 +34,8 @@ ProxyPacers::ProxyPacers(const Settings& settings)
 
 StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(
     const ClusterConfig& config, Credential credential, size_t min_local_client_count,
-    ProxyPacers& pacers, const DelegateFactoryCreator& create_delegates) {
+    ProxyPacers& pacers, std::shared_ptr<DelegatedLogEnds> delegated_ends,
+    const DelegateFactoryCreator& create_delegates) {
   std::unique_ptr<RelayThread> thread(new RelayThread(pacers));
   MINITX_ASSIGN_OR_RETURN(thread->loop_, EventLoop::create());
   NetworkOptions options = get_network_options(config, credential);
@@ -58,7 +59,8 @@ StatusOr<std::unique_ptr<RelayThread>> RelayThread::start(
                    .min_local_client_count = min_local_client_count,
                    .timeouts = timeouts,
                    .process_timeout = process_timeout,
-                   .delegates = thread->delegates_.get()});
+                   .delegates = thread->delegates_.get(),
+                   .delegated_ends = std::move(delegated_ends)});
   MINITX_ASSIGN_OR_RETURN(
       thread->thread_,
       start_background_thread("minitx-relay", [pointer = thread.get()] { pointer->run_loop(); }));

@@ -35,7 +35,8 @@ class RelayThread {
   // `pacers` must outlive the thread. `credential` is that of the proxy.
   static StatusOr<std::unique_ptr<RelayThread>> start(
       const ClusterConfig& config, Credential credential, size_t min_local_client_count,
-      ProxyPacers& pacers, const DelegateFactoryCreator& create_delegates);
+      ProxyPacers& pacers, std::shared_ptr<DelegatedLogEnds> delegated_ends,
+      const DelegateFactoryCreator& create_delegates);
   // Stops the thread, and closes its links.
   ~RelayThread();
 

@@ -91,6 +91,7 @@ bool FollowerDelegate::append_batch(const Append& append) {
   run->last_lsn = header->get_last_lsn();
   run->digest = *digest;
   entries.push_back({position, run->last_lsn, run->digest, run->is_verified});
+  port_.publish_log_end({run->last_lsn, run->digest});
   return true;
 }
 

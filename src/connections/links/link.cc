@@ -51,7 +51,7 @@ void Link::send_frame(LinkFrameHeader header, ByteView payload) {
     pending_frames_.emplace_back(header, payload);
     return;
   }
-  if (!deferred_sequences_.empty()) append_deferred_frames();
+  if (!deferred_confirmations_.empty()) append_deferred_frames();
   char* output = connection_->append_message(kFrameHeaderSize + payload.size());
   encode_to(output, header);
   payload.copy(output + kFrameHeaderSize, payload.size());
@@ -122,29 +122,36 @@ void Link::open_check(LinkStream& stream, const CheckRequest& request) {
   send_frame({FrameType::kOpenCheck, stream.id_}, encode(request));
 }
 
-void Link::append_sequence_frame(StreamId stream_id, uint64_t sequence) {
-  encode_to(connection_->append_message(kFrameHeaderSize + sizeof(sequence)),
-            LinkFrameHeader{FrameType::kData, stream_id}, sequence);
+template <typename Payload>
+void Link::append_check_frame(StreamId stream_id, const Payload& payload) {
+  encode_to(connection_->append_message(kFrameHeaderSize + get_encoded_size(payload)),
+            LinkFrameHeader{FrameType::kData, stream_id}, payload);
 }
 
 void Link::send_sequence(LinkStream& stream, uint64_t sequence) {
-  append_sequence_frame(stream.id_, sequence);
+  append_check_frame(stream.id_, sequence);
   record_sent_frame();
 }
 
-void Link::send_sequence_with_next_frame(LinkStream& stream, uint64_t sequence) {
-  if (!deferred_sequences_.empty() && deferred_sequences_.back().first == stream.id_) {
-    deferred_sequences_.pop_back();
+void Link::send_confirmation(LinkStream& stream, const CheckConfirmation& confirmation) {
+  append_check_frame(stream.id_, confirmation);
+  record_sent_frame();
+}
+
+void Link::send_confirmation_with_next_frame(LinkStream& stream,
+                                             const CheckConfirmation& confirmation) {
+  if (!deferred_confirmations_.empty() && deferred_confirmations_.back().first == stream.id_) {
+    deferred_confirmations_.pop_back();
   }
-  deferred_sequences_.emplace_back(stream.id_, sequence);
-  if (deferred_sequences_.size() == kMaxDeferredFrameCount) append_deferred_frames();
+  deferred_confirmations_.emplace_back(stream.id_, confirmation);
+  if (deferred_confirmations_.size() == kMaxDeferredFrameCount) append_deferred_frames();
 }
 
 void Link::append_deferred_frames() {
-  for (const auto& [stream_id, sequence] : deferred_sequences_) {
-    append_sequence_frame(stream_id, sequence);
+  for (const auto& [stream_id, confirmation] : deferred_confirmations_) {
+    append_check_frame(stream_id, confirmation);
   }
-  deferred_sequences_.resize(0);  // Unlike clear, this keeps the capacity.
+  deferred_confirmations_.resize(0);  // Unlike clear, this keeps the capacity.
 }
 
 void Link::send_tag_request(const std::vector<BallotTag>& tags) {

@@ -100,8 +100,9 @@ class Link : private ConnectionHandler {
   // These serve quorum checks, whose streams have no flow control.
   void open_check(LinkStream& stream, const CheckRequest& request);
   void send_sequence(LinkStream& stream, uint64_t sequence);
+  void send_confirmation(LinkStream& stream, const CheckConfirmation& confirmation);
   // The frame directly precedes the next one of any stream, so it causes no wake-up of its own.
-  void send_sequence_with_next_frame(LinkStream& stream, uint64_t sequence);
+  void send_confirmation_with_next_frame(LinkStream& stream, const CheckConfirmation& confirmation);
   void send_tag_request(const std::vector<BallotTag>& tags);
   // Counts the data frames that this side has sent. Returns std::nullopt for an unknown stream.
   std::optional<uint32_t> get_data_frame_count(StreamId stream_id) const;
@@ -151,7 +152,8 @@ class Link : private ConnectionHandler {
   bool handle_open_frame(StreamId stream_id, ByteView payload);
   StreamId generate_stream_id();
   bool handle_check_frame(StreamId stream_id, ByteView payload);
-  void append_sequence_frame(StreamId stream_id, uint64_t sequence);
+  template <typename Payload>
+  void append_check_frame(StreamId stream_id, const Payload& payload);
   void append_deferred_frames();
   void record_sent_frame();
   void add_stream(LinkStream& stream, StreamId stream_id, TrafficClass traffic_class);
@@ -169,7 +171,7 @@ class Link : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   absl::flat_hash_map<StreamId, LinkStream*> streams_;
   size_t waiting_count_ = 0;
-  absl::InlinedVector<std::pair<StreamId, uint64_t>, 1> deferred_sequences_;
+  absl::InlinedVector<std::pair<StreamId, CheckConfirmation>, 1> deferred_confirmations_;
   bool is_established_ = false;
   bool awaits_frame_ = false;  // Has sent a frame since it last received one.
   uint32_t silent_interval_count_ = 0;

@@ -45,7 +45,7 @@ enum class FrameType : uint8_t {
   kListen,      // From a server to its proxy: an address whose streams it accepts.
   kRoute,       // From a process to its proxy: an address to which it may open a stream later.
   kTagRequest,  // Between proxies: a sequence of BallotTags. Answered once, in order.
-  kTagReply,    // Those of the tags that the host's servers published after the request arrived.
+  kTagReply,    // A TagAnswer for each tag that a server published after the request arrived.
   kLoad,        // From a proxy to its servers, a bool: whether many local clients keep it busy.
   kDelegateFactory,  // From a server to its proxy: a message for the StreamDelegateFactory.
 };
@@ -78,6 +78,19 @@ struct CheckRequest {
   StreamId companion_id = 0;  // The stream to the primary, or 0 if that connection is direct.
   Quorum quorum;
   MINITX_FIELDS(companion_id, quorum)
+};
+
+// The payload of a data frame from a proxy on the stream of a check. See QuorumCheckHandler.
+struct CheckConfirmation {
+  uint64_t sequence = 0;
+  LogEnd log_end;
+  MINITX_FIELDS(sequence, log_end)
+};
+
+struct TagAnswer {
+  BallotTag tag = 0;
+  LogEnd log_end;
+  MINITX_FIELDS(tag, log_end)
 };
 
 inline constexpr size_t kMaxRequestedTagCount = 256;

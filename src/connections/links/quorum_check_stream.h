@@ -1,5 +1,5 @@
-// A client's end of a QuorumCheck: a stream that ends in its proxy. Each data frame is one
-// sequence, a request toward the proxy and a confirmation toward the client.
+// A client's end of a QuorumCheck: a stream that ends in its proxy. Each data frame is a
+// sequence toward the proxy, and a CheckConfirmation toward the client.
 #pragma once
 
 #include "links/link.h"
@@ -22,9 +22,9 @@ class QuorumCheckStream final : public QuorumCheck, public LinkStream {
 
  private:
   bool handle_data(ByteView payload) override {
-    const std::optional<uint64_t> sequence = decode<uint64_t>(payload);
-    if (sequence) handler_.handle_confirmation(*sequence);
-    return sequence.has_value();
+    const auto confirmation = decode<CheckConfirmation>(payload);
+    if (confirmation) handler_.handle_confirmation(confirmation->sequence, confirmation->log_end);
+    return confirmation.has_value();
   }
   bool handle_credit(uint32_t /*credit_bytes*/) override { return false; }
   void handle_end(const Status& /*reason*/) override { handler_.handle_check_failure(); }

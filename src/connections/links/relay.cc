@@ -194,12 +194,15 @@ class Relay::IncomingHostLink final : public RelayLink {
   }
 
   bool handle_announcement(FrameType type, ByteView payload) override {
-    auto tags = decode<std::vector<BallotTag>>(payload);
+    const auto tags = decode<std::vector<BallotTag>>(payload);
     if (type != FrameType::kTagRequest || !tags || tags->size() > kMaxRequestedTagCount) {
       return false;
     }
-    std::erase_if(*tags, [this](BallotTag tag) { return !relay_.server_tags_.contains_tag(tag); });
-    send_frame({FrameType::kTagReply}, encode(*tags));
+    std::vector<TagAnswer> answers;
+    for (const BallotTag tag : *tags) {
+      if (const auto end = relay_.server_tags_.find_log_end(tag)) answers.push_back({tag, *end});
+    }
+    send_frame({FrameType::kTagReply}, encode(answers));
     return true;
   }
 };
@@ -228,7 +231,7 @@ Relay::Relay(Scheduler& scheduler, Network& network, Authenticator authenticate,
       network_(network),
       authenticate_(std::move(authenticate)),
       options_(options),
-      streams_(options.max_backlog_bytes) {}
+      streams_(options.max_backlog_bytes, *options.delegated_ends) {}
 
 Relay::~Relay() {
   for (const auto& [link_id, link] : links_) {

@@ -36,6 +36,8 @@ struct RelayOptions {
   // Creates the delegates of the streams from servers to local servers. It must outlive the relay,
   // and may be null.
   StreamDelegateFactory* delegates = nullptr;
+  // The same for all relays of one proxy.
+  std::shared_ptr<DelegatedLogEnds> delegated_ends = std::make_shared<DelegatedLogEnds>();
 };
 
 class Relay {
@@ -91,7 +93,7 @@ class Relay {
   const RelayOptions options_;
   size_t sampled_peer_count_ = 0;  // See LocalPeer.
   RelayedStreams streams_;
-  TagTable server_tags_;
+  TagTable server_tags_{*options_.delegated_ends};
   absl::btree_map<uint64_t, std::unique_ptr<RelayLink>> links_;  // By time of creation.
   uint64_t last_link_id_ = 0;
   std::vector<ProcessLink*> process_links_;

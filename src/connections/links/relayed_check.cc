@@ -11,8 +11,9 @@ namespace {
 // Far above the reads of one round trip, so only a silent host or a flood of requests reaches it.
 constexpr size_t kMaxWaiterCount = size_t{1} << 16;
 
-bool contains_tag(const std::vector<BallotTag>& tags, BallotTag tag) {
-  return std::ranges::find(tags, tag) != tags.end();
+std::optional<LogEnd> find_log_end(const std::vector<TagAnswer>& answers, BallotTag tag) {
+  const auto answer = std::ranges::find(answers, tag, &TagAnswer::tag);
+  return answer == answers.end() ? std::nullopt : std::optional(answer->log_end);
 }
 
 }  // namespace
@@ -39,27 +40,30 @@ void RelayedCheck::query_voters(const Request& request) {
   for (size_t index = 0; index < voters_.size() && request.sequence >= end_sequence_; ++index) {
     const VoterState& voter = voters_[index];
     if (voter.end_sequence > 0 && !is_rule_enabled(SafetyRule::kFreshBallotTags)) {
-      record_answer(index, request, true);
+      record_answer(index, request, LogEnd());
     } else if (voter.tag == 0 || voter.query == nullptr) {
-      record_answer(index, request, voter.tag != 0 && local_tags_.contains_tag(voter.tag));
+      record_answer(index, request,
+                    voter.tag == 0 ? std::nullopt : local_tags_.find_log_end(voter.tag));
     } else if (!voter.query->add_waiter(voter.tag, self, index, request)) {
-      record_answer(index, request, false);
+      record_answer(index, request, std::nullopt);
     }
   }
 }
 
-void RelayedCheck::record_answer(size_t voter_index, const Request& request, bool has_tag) {
+void RelayedCheck::record_answer(size_t voter_index, const Request& request,
+                                 std::optional<LogEnd> log_end) {
   Link* link = get_link();
   if (link == nullptr) return;
   const auto has_quorum = [this](auto predicate) {
     return std::ranges::count_if(voters_, predicate) >= required_count_;
   };
-  if (!has_tag) {
+  if (!log_end) {
     voters_[voter_index].tag = 0;
     if (has_quorum([](const VoterState& voter) { return voter.tag != 0; })) return;
     link->close_stream(*this, {StatusCode::kUnavailable, "too few voters have their ballot tag"});
     return self_.reset();
   }
+  log_end_ = select_later_end(log_end_, *log_end);
   voters_[voter_index].end_sequence = request.sequence + 1;
   if (request.sequence < end_sequence_ ||
       !has_quorum([&](const VoterState& voter) { return voter.end_sequence > request.sequence; })) {
@@ -68,16 +72,16 @@ void RelayedCheck::record_answer(size_t voter_index, const Request& request, boo
   end_sequence_ = request.sequence + 1;
   if (request.data_frame_count &&
       request.data_frame_count == link->get_data_frame_count(companion_id_)) {
-    link->send_sequence_with_next_frame(*this, request.sequence);
+    link->send_confirmation_with_next_frame(*this, {request.sequence, log_end_});
   } else {
-    link->send_sequence(*this, request.sequence);
+    link->send_confirmation(*this, {request.sequence, log_end_});
   }
 }
 
 bool TagQuery::add_waiter(BallotTag tag, const std::shared_ptr<RelayedCheck>& check,
                           size_t voter_index, const RelayedCheck::Request& request) {
   if (link_ == nullptr || waiters_.size() >= kMaxWaiterCount) return false;
-  if (!contains_tag(unsent_tags_, tag)) {
+  if (std::ranges::find(unsent_tags_, tag) == unsent_tags_.end()) {
     if (unsent_tags_.size() == kMaxRequestedTagCount) send_request();
     if (!request_timer_.is_pending()) request_timer_.defer([this] { send_request(); });
     unsent_tags_.push_back(tag);
@@ -93,12 +97,12 @@ void TagQuery::send_request() {
 }
 
 bool TagQuery::handle_reply(ByteView payload) {
-  if (reply_count_ == request_count_ || !decode_into(payload, reply_tags_)) return false;
+  if (reply_count_ == request_count_ || !decode_into(payload, answers_)) return false;
   for (; !waiters_.empty() && waiters_.front().request_index == reply_count_;
        waiters_.pop_front()) {
     const Waiter& waiter = waiters_.front();
     waiter.check->record_answer(waiter.voter_index, waiter.request,
-                                contains_tag(reply_tags_, waiter.tag));
+                                find_log_end(answers_, waiter.tag));
   }
   ++reply_count_;
   return true;
@@ -108,7 +112,7 @@ void TagQuery::detach_link() {
   link_ = nullptr;
   request_timer_.cancel();
   for (const Waiter& waiter : std::exchange(waiters_, {})) {
-    waiter.check->record_answer(waiter.voter_index, waiter.request, false);
+    waiter.check->record_answer(waiter.voter_index, waiter.request, std::nullopt);
   }
 }
 

@@ -32,7 +32,8 @@ class RelayedCheck final : public LinkStream {
   void add_voter(BallotTag tag, std::shared_ptr<TagQuery> query);
   // Call it once the stream is on its link. It then owns itself until it ends.
   static void start_check(const std::shared_ptr<RelayedCheck>& check);
-  void record_answer(size_t voter_index, const Request& request, bool has_tag);
+  // `log_end` is empty if the voter lacks its tag.
+  void record_answer(size_t voter_index, const Request& request, std::optional<LogEnd> log_end);
 
  private:
   struct VoterState {
@@ -53,6 +54,7 @@ class RelayedCheck final : public LinkStream {
   const StreamId companion_id_;
   const uint32_t required_count_;
   uint64_t end_sequence_ = 0;  // Every lower sequence is confirmed.
+  LogEnd log_end_;
   std::shared_ptr<RelayedCheck> self_;
   absl::InlinedVector<VoterState, 2> voters_;  // The local ones first.
 };
@@ -86,7 +88,7 @@ class TagQuery {
   uint64_t request_count_ = 0;
   uint64_t reply_count_ = 0;
   std::vector<BallotTag> unsent_tags_;
-  std::vector<BallotTag> reply_tags_;  // Reused for its capacity.
+  std::vector<TagAnswer> answers_;  // Reused for its capacity.
   std::deque<Waiter> waiters_;
   Timer request_timer_;
 };

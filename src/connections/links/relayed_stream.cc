@@ -50,6 +50,7 @@ class RelayedStreams::End final : public LinkStream {
 
 struct RelayedStreams::Stream final : StreamDelegate::Port {
   Stream(RelayedStreams& streams, bool is_last) : owner(streams), is_last_hop(is_last) {}
+  ~Stream() override { withdraw_log_end(); }
 
   End& get_opener_end() { return ends[0]; }
   End& get_server_end() { return ends[1]; }
@@ -63,6 +64,15 @@ struct RelayedStreams::Stream final : StreamDelegate::Port {
     const Link* link = get_server_end().get_link();
     return link == nullptr ? 0 : link->get_peer_ballot_tag();
   }
+  void publish_log_end(LogEnd log_end) override {
+    const BallotTag tag = get_server_tag();
+    if (tag != published_tag) withdraw_log_end();
+    published_tag = tag;
+    if (tag != 0) owner.delegated_ends_.store_log_end(tag, log_end);
+  }
+  void withdraw_log_end() {
+    if (published_tag != 0) owner.delegated_ends_.erase_log_end(published_tag);
+  }
   void publish_receipt(const PublishedReceipt& receipt) override {
     if (Link* link = get_server_end().get_link()) link->publish_receipt(receipt);
   }
@@ -70,6 +80,7 @@ struct RelayedStreams::Stream final : StreamDelegate::Port {
   std::array<End, 2> ends{End(*this), End(*this)};
   RelayedStreams& owner;
   const bool is_last_hop;
+  BallotTag published_tag = 0;               // Of the last publish_log_end.
   std::unique_ptr<StreamDelegate> delegate;  // May be null.
 };
 

@@ -45,10 +45,12 @@ class RoutedNetwork::ProxyLink final : public Link {
 
   using Link::end_streams;
   using Link::send_frame;
-  void publish_ballot_tag() { transport_.publish_ballot_tag(network_.ballot_tag_); }
+  void publish_ballot_tag() {
+    transport_.publish_ballot_tag(network_.ballot_tag_, network_.log_end_);
+  }
   PublishedReceipt get_receipt() const { return transport_.get_peer_receipt(); }
   // Afterwards the proxy sends no receipt that counts.
-  void withdraw_ballot_tag() { transport_.publish_ballot_tag(0); }
+  void withdraw_ballot_tag() { transport_.publish_ballot_tag(0, {}); }
 
   bool is_relay_busy() const { return is_relay_busy_; }
 
@@ -296,8 +298,9 @@ void RoutedNetwork::prepare_route(const std::string& address) {
   if (!links_.empty()) select_link(host).send_frame({FrameType::kRoute}, address);
 }
 
-void RoutedNetwork::publish_ballot_tag(BallotTag tag) {
+void RoutedNetwork::publish_ballot_tag(BallotTag tag, LogEnd log_end) {
   ballot_tag_ = tag;
+  log_end_ = log_end;
   for (const auto& link : links_) link->publish_ballot_tag();
 }
 

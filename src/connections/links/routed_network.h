@@ -56,7 +56,7 @@ class RoutedNetwork final : public Network {
   DescriptorUsage get_descriptor_usage() const override {
     return direct_network_->get_descriptor_usage();
   }
-  void publish_ballot_tag(BallotTag tag) override;
+  void publish_ballot_tag(BallotTag tag, LogEnd log_end) override;
   uint64_t find_acknowledged_lsn(uint64_t grant_id) const override;
   bool should_relay_locally(const std::string& address) const override;
   std::unique_ptr<Connection> connect_through_proxy(const std::string& address,
@@ -91,6 +91,7 @@ class RoutedNetwork final : public Network {
   // meanwhile, because a stopped proxy still accepts links.
   bool is_proxy_trusted_ = true;
   BallotTag ballot_tag_ = 0;
+  LogEnd log_end_;
   absl::btree_map<size_t, PublishedReceipt> former_receipts_;  // By the index of a closed link.
   absl::btree_map<std::string, std::shared_ptr<AcceptCallback>, std::less<>> listeners_;
   absl::btree_map<std::string, std::string> prepared_addresses_;     // One for each host.

@@ -21,6 +21,8 @@ class StreamDelegate {
     virtual void send_to_opener(ByteView message) = 0;
     // Returns the tag that the server publishes now, or 0.
     virtual BallotTag get_server_tag() = 0;
+    // Quorum checks then see `log_end` with that tag, until the stream ends.
+    virtual void publish_log_end(LogEnd log_end) = 0;
     // See Connection::publish_receipt.
     virtual void publish_receipt(const PublishedReceipt& receipt) = 0;
   };

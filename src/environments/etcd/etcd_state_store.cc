@@ -39,7 +39,8 @@ class EtcdStateStore final : public StateStore {
  public:
   EtcdStateStore(EventLoop& loop, EtcdGateway gateway, ClusterId cluster_id,
                  std::string_view key_prefix)
-      : gateway_(std::move(gateway)),
+      : loop_(loop),
+        gateway_(std::move(gateway)),
         prefix_(fmt::format("/minitx/v1/{:016x}/{}", cluster_id, key_prefix)),
         operations_(loop, pool_) {}
 
@@ -54,8 +55,8 @@ class EtcdStateStore final : public StateStore {
   void compare_and_swap(uint64_t expected_version, StateValues changes,
                         VersionCallback callback) override {
     start_operation<uint64_t>(
-        [=, this, changes = std::move(changes)] {
-          return write_changes(expected_version, changes);
+        [=, this, changes = std::move(changes), random_value = loop_.generate_random()] {
+          return write_changes(expected_version, changes, fmt::format("{:016x}", random_value));
         },
         std::move(callback));
   }
@@ -81,7 +82,8 @@ class EtcdStateStore final : public StateStore {
   }
 
   // Reads the keys from `first_key` up to, but excluding, `end_key`, at one revision.
-  StatusOr<StoredState> read_range(const std::string& first_key, const std::string& end_key) {
+  StatusOr<StoredState> read_range(const std::string& first_key, const std::string& end_key,
+                                   bool updates_marker) {
     json request = {{"key", absl::Base64Escape(first_key)},
                     {"range_end", absl::Base64Escape(end_key)},
                     {"limit", std::to_string(kKeysPerPage)}};
@@ -93,6 +95,7 @@ class EtcdStateStore final : public StateStore {
         const std::string key = parse_bytes(entry, "key");
         if (key == version_key_) {
           state.version = parse_integer(entry, "mod_revision");
+          if (updates_marker) marker_ = {state.version, parse_bytes(entry, "value")};
         } else if (key.starts_with(value_prefix_)) {
           state.values.emplace(key.substr(value_prefix_.size()), parse_bytes(entry, "value"));
         }
@@ -103,36 +106,56 @@ class EtcdStateStore final : public StateStore {
     }
   }
 
-  StatusOr<StoredState> read_state() { return read_range(prefix_, prefix_ + '\xff'); }
+  StatusOr<StoredState> read_state() {
+    return read_range(prefix_, prefix_ + '\xff', /*updates_marker=*/true);
+  }
 
   StatusOr<uint64_t> read_version() {
-    MINITX_ASSIGN_OR_RETURN(const auto state, read_range(version_key_, version_key_ + '\0'));
+    MINITX_ASSIGN_OR_RETURN(
+        const auto state, read_range(version_key_, version_key_ + '\0', /*updates_marker=*/false));
     return state.version;
   }
 
-  StatusOr<uint64_t> write_changes(uint64_t expected_version, const StateValues& changes) {
-    const json comparison = {{"key", absl::Base64Escape(version_key_)},
-                             {"target", "MOD"},
-                             {"mod_revision", std::to_string(expected_version)}};
-    json puts = json::array({make_put_operation(version_key_, "")});
+  StatusOr<uint64_t> write_changes(uint64_t expected_version, const StateValues& changes,
+                                   const Bytes& marker_value) {
+    const std::string encoded_key = absl::Base64Escape(version_key_);
+    json comparisons = json::array({{{"key", encoded_key},
+                                     {"target", "MOD"},
+                                     {"mod_revision", std::to_string(expected_version)}}});
+    if (expected_version != 0 && expected_version == marker_.version) {
+      comparisons.push_back({{"key", encoded_key},
+                             {"target", "VALUE"},
+                             {"value", absl::Base64Escape(marker_.value)}});
+    }
+    json puts = json::array({make_put_operation(version_key_, marker_value)});
     for (const auto& [key, value] : changes) {
       puts.push_back(make_put_operation(value_prefix_ + key, value));
     }
     MINITX_ASSIGN_OR_RETURN(
         const auto response,
-        gateway_.post_request(
-            "/v3/kv/txn", {{"compare", json::array({comparison})}, {"success", std::move(puts)}},
-            RequestKind::kWrite));
-    if (response.value("succeeded", false)) return parse_integer(response.at("header"), "revision");
+        gateway_.post_request("/v3/kv/txn",
+                              {{"compare", std::move(comparisons)}, {"success", std::move(puts)}},
+                              RequestKind::kWrite));
+    if (response.value("succeeded", false)) {
+      marker_ = {parse_integer(response.at("header"), "revision"), marker_value};
+      return marker_.version;
+    }
     return make_error(StatusCode::kFailedPrecondition,
                       "the state in etcd has another version: expected_version={}",
                       expected_version);
   }
 
+  EventLoop& loop_;
   EtcdGateway gateway_;
   const std::string prefix_;
   const std::string version_key_ = prefix_ + "version";
   const std::string value_prefix_ = prefix_ + "values/";
+  // Of the last load or write. A restored etcd issues its later revisions again, so each write also
+  // gives the version key a random value.
+  struct {
+    uint64_t version = 0;
+    Bytes value;
+  } marker_;
   WorkerPool pool_{1};
   OperationGroup operations_;
 };

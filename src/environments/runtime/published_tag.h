@@ -16,8 +16,11 @@ namespace minitx {
 struct alignas(64) PublishedTag {
   // Returns 0 unless a living TagPublisher has set the tag. Follows no pointer of the owner.
   BallotTag load_tag() const;
+  LogEnd load_log_end() const { return {end_lsn, end_digest}; }
 
   std::atomic<BallotTag> tag;
+  std::atomic<uint64_t> end_lsn;
+  std::atomic<uint32_t> end_digest;
   pthread_mutex_t owner_mutex;
 };
 
@@ -30,6 +33,11 @@ class TagPublisher {
   ~TagPublisher();
 
   void store_tag(BallotTag tag) { memory_.tag = is_locked_ ? tag : 0; }
+  // Call it after store_tag, so that no reader combines it with an earlier tag.
+  void store_log_end(LogEnd log_end) {
+    memory_.end_lsn.store(log_end.lsn, std::memory_order_release);
+    memory_.end_digest.store(log_end.digest, std::memory_order_release);
+  }
 
  private:
   PublishedTag& memory_;

@@ -66,11 +66,12 @@ void RingConnection::attach_rings(StatusOr<RingMapping> rings) {
   if (rings_ == nullptr) return;
   reader_.emplace(is_accepted() ? rings_->to_creator : rings_->from_creator);
   writer_.emplace(is_accepted() ? rings_->from_creator : rings_->to_creator);
-  if (ballot_tag_ != 0) publish_ballot_tag(ballot_tag_);
+  if (ballot_tag_ != 0) publish_ballot_tag(ballot_tag_, log_end_);
 }
 
-void RingConnection::publish_ballot_tag(BallotTag tag) {
+void RingConnection::publish_ballot_tag(BallotTag tag, LogEnd log_end) {
   ballot_tag_ = tag;
+  log_end_ = log_end;
   if (rings_ == nullptr) return;
   if (!tag_publisher_) {
     // The peer can overwrite the pointers of the tag's mutex, and so this process's memory.
@@ -83,6 +84,7 @@ void RingConnection::publish_ballot_tag(BallotTag tag) {
     tag_publisher_.emplace(rings_->ballot_tag);
   }
   tag_publisher_->store_tag(tag);
+  tag_publisher_->store_log_end(log_end);
 }
 
 void RingConnection::publish_receipt(const PublishedReceipt& receipt) {

@@ -46,9 +46,12 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
     return is_accepted() ? Credential::kClient : Credential::kCluster;
   }
   std::string get_peer_name() const override { return is_accepted() ? "local process" : "proxy"; }
-  void publish_ballot_tag(BallotTag tag) override;
+  void publish_ballot_tag(BallotTag tag, LogEnd log_end) override;
   BallotTag get_peer_ballot_tag() const override {
     return rings_ ? rings_->ballot_tag.load_tag() : 0;
+  }
+  LogEnd get_peer_log_end() const override {
+    return rings_ ? rings_->ballot_tag.load_log_end() : LogEnd();
   }
   void publish_receipt(const PublishedReceipt& receipt) override;
   PublishedReceipt get_peer_receipt() const override;
@@ -91,6 +94,7 @@ class RingConnection final : public FramedConnection, private EventLoop::Watcher
   RingMapping rings_;
   PublishedReceipt final_receipt_;  // Set by the close.
   BallotTag ballot_tag_ = 0;
+  LogEnd log_end_;
   std::optional<TagPublisher> tag_publisher_;
   Timer read_timer_;
 };

@@ -30,6 +30,7 @@ struct SimulatedNetwork::Socket {
   bool is_established = false;
   std::weak_ptr<Socket> peer;
   BallotTag ballot_tag = 0;
+  LogEnd log_end;
   PublishedReceipt peer_receipt;
   // The peer's machine lost power, so it answers the next message with a reset.
   bool has_lost_peer = false;
@@ -85,7 +86,14 @@ class SimulatedNetwork::SocketConnection final : public Connection {
                                                                : Credential::kCluster;
   }
 
-  void publish_ballot_tag(BallotTag tag) override { socket_->ballot_tag = tag; }
+  void publish_ballot_tag(BallotTag tag, LogEnd log_end) override {
+    socket_->ballot_tag = tag;
+    socket_->log_end = log_end;
+  }
+  LogEnd get_peer_log_end() const override {
+    const SocketPointer peer = socket_->peer.lock();
+    return peer ? peer->log_end : LogEnd();
+  }
   BallotTag get_peer_ballot_tag() const override {
     const SocketPointer peer = socket_->peer.lock();
     return peer && peer->process != nullptr ? peer->ballot_tag : 0;

@@ -88,8 +88,10 @@ class Connection {
   }
   // Between a replica and its proxy. The peer sees `tag` from the return of the call, without a
   // message, until the connection closes or the process dies. It then sees 0.
-  virtual void publish_ballot_tag(BallotTag /*tag*/) {}
+  virtual void publish_ballot_tag(BallotTag /*tag*/, LogEnd /*log_end*/) {}
   virtual BallotTag get_peer_ballot_tag() const { return 0; }
+  // Belongs to the result of a later call of get_peer_ballot_tag, or to an earlier tag.
+  virtual LogEnd get_peer_log_end() const { return {}; }
   // From a proxy to a replica, also without a message. The peer keeps the last value after a close
   // or the proxy's death. That includes each value that preceded a call of get_peer_ballot_tag
   // which did not return 0.
@@ -131,7 +133,7 @@ class Network {
   virtual bool has_pending_lookup() const { return false; }
   virtual DescriptorUsage get_descriptor_usage() const { return DescriptorUsage::kLow; }
   // Once this returns, no proxy confirms an earlier tag of this process.
-  virtual void publish_ballot_tag(BallotTag /*tag*/) {}
+  virtual void publish_ballot_tag(BallotTag /*tag*/, LogEnd /*log_end*/) {}
   // Returns the LSN that a present or former proxy has published for this process's latest grant,
   // or 0.
   virtual uint64_t find_acknowledged_lsn(uint64_t /*grant_id*/) const { return 0; }

@@ -17,6 +17,18 @@ constexpr BallotTag make_ballot_tag(uint64_t incarnation, Ballot ballot) {
   return incarnation + ballot;
 }
 
+// The last record that a follower or its proxy has received, and the log's digest after it. A
+// primary whose memory has been reverted lacks it. The two fields may be of different instants.
+struct LogEnd {
+  uint64_t lsn = 0;
+  uint32_t digest = 0;
+  MINITX_FIELDS(lsn, digest)
+};
+
+constexpr LogEnd select_later_end(LogEnd left, LogEnd right) {
+  return left.lsn < right.lsn ? right : left;
+}
+
 struct Voter {
   std::string address;
   BallotTag tag = 0;
@@ -35,7 +47,8 @@ class QuorumCheckHandler {
  public:
   virtual ~QuorumCheckHandler() = default;
   // Enough voters had their tags after the request with `sequence`, which covers earlier requests.
-  virtual void handle_confirmation(uint64_t sequence) = 0;
+  // `log_end` is the latest of any voter that has answered this check.
+  virtual void handle_confirmation(uint64_t sequence, LogEnd log_end) = 0;
   // The last call: too few voters have their tags, or a proxy on the way has failed.
   virtual void handle_check_failure() = 0;
 };

@@ -80,11 +80,13 @@ struct Report {
   DirectoryGenerations directory_generations;
   // Random, and the same in all reports of a process.
   uint64_t process_id = 0;
+  // A restart could lose the promise of status.ballot.
+  bool has_unsynced_promise = false;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
                 reaches_follower_majority, last_position, persisted_position, checked_positions,
                 conflict_lsn, watermark_lsn, answering_manager_count, exclusion, lacks_image,
                 awaits_confirmation, round, generation, generations, directory_generations,
-                process_id)
+                process_id, has_unsynced_promise)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
@@ -103,8 +105,10 @@ struct CurrentBallot {
   uint64_t round = 0;
   Generation generation;                // Of the receiver.
   std::vector<Generation> generations;  // By replica index.
+  // Half of the replicas, besides the receiver, have synced `generation.directory`.
+  bool may_advance_generation = false;
   MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, persisted_positions, stored_exclusion,
-                round, generation, generations)
+                round, generation, generations, may_advance_generation)
 };
 
 // A later process has the receiver's address. The receiver continues as if it had restarted, and is

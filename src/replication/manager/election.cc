@@ -184,9 +184,12 @@ size_t choose_primary(const RecoveryEvidence& evidence, const CopyStates& copies
     const Lsn log_rank = is_rule_enabled(SafetyRule::kBestLogElection) ? status.last_lsn : 0;
     const int64_t failure_count = evidence.replicas[index].failure_count;
     const bool is_suspect = evidence.election && evidence.election->suspect_index == index;
+    const bool awaits_stalled_disk = evidence.election &&
+                                     evidence.election->has_grace_period_ended &&
+                                     !are_promises_synced(evidence, copies, index);
     return std::tuple(is_candidate(status, copies[index]),
-                      has_best_log(evidence, copies, quorum, index), !status.is_stopping,
-                      !status.declines_promotion, -failure_count, !is_suspect,
+                      has_best_log(evidence, copies, quorum, index), !awaits_stalled_disk,
+                      !status.is_stopping, !status.declines_promotion, -failure_count, !is_suspect,
                       !evidence.replicas[index].report->lacks_image, log_rank);
   };
   size_t best_index = 0;
@@ -194,6 +197,20 @@ size_t choose_primary(const RecoveryEvidence& evidence, const CopyStates& copies
     if (get_rank(index) > get_rank(best_index)) best_index = index;
   }
   return best_index;
+}
+
+bool are_promises_synced(const RecoveryEvidence& evidence, const CopyStates& copies, size_t index) {
+  size_t synced_count = 0;
+  for (size_t other = 0; other < copies.size(); ++other) {
+    const Report& report = *evidence.replicas[other].report;
+    const bool is_covered = copies[other] != CopyState::kIntact ||
+                            report.status.last_lsn <= get_status(evidence, index).last_lsn;
+    synced_count +=
+        copies[other] == CopyState::kDestroyed || (is_fenced_for(report.status, evidence.ballot) &&
+                                                   !report.has_unsynced_promise && is_covered);
+  }
+  return intersects_every_majority(synced_count, copies.size()) ||
+         !is_rule_enabled(SafetyRule::kBestLogElection);
 }
 
 bool is_directory_generation_synced(const RecoveryEvidence& evidence, const CopyStates& copies,

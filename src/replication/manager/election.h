@@ -51,6 +51,11 @@ size_t count_voters(const RecoveryEvidence& evidence, const CopyStates& copies);
 size_t choose_primary(const RecoveryEvidence& evidence, const CopyStates& copies,
                       QuorumKind quorum);
 
+// Returns whether every majority has a member that has synced its promise, and whose log the
+// replica at `index` covers. A deposed leader could otherwise confirm a lower ballot to a restarted
+// elector.
+bool are_promises_synced(const RecoveryEvidence& evidence, const CopyStates& copies, size_t index);
+
 // Returns whether every majority with an earlier directory of the replica at `index` has a member
 // that has synced its new_directory_generation. Until then the replica must not be promoted.
 bool is_directory_generation_synced(const RecoveryEvidence& evidence, const CopyStates& copies,

@@ -6,16 +6,20 @@
 
 namespace minitx {
 
-// Precondition of all functions: keeper.get_state() has the node.
+// How a process that registers relates to the latest generation of its address.
+enum class Admission : uint8_t { kSuperseded, kLatestProcess, kNewProcess, kNewDirectory };
+
+// `is_attached`: some process with that address is attached.
+Admission choose_admission(Generation latest, const Report& report, bool is_attached);
+
+// Precondition of the other functions: keeper.get_state() has the node.
 
 // Returns the highest generation of the replica, which may not be stored yet.
 Generation get_generation(NodeId node_id, size_t replica_index, const StateKeeper& keeper);
 // Merges report.generations, which an old state of the managers lacks. Returns whether any rose.
 bool adopt_generations(NodeId node_id, const Report& report, StateKeeper& keeper);
-// Returns the generation of the process that registers with `report`, and issues one to a new
-// process. Returns an empty one if a later process has superseded it. `is_attached`: some process
-// with that address is attached.
-Generation assign_generation(NodeId node_id, size_t replica_index, const Report& report,
-                             bool is_attached, StateKeeper& keeper);
+// Issues the next generation to the process of `report`, which supersedes every other.
+Generation issue_generation(NodeId node_id, size_t replica_index, const Report& report,
+                            StateKeeper& keeper);
 
 }  // namespace minitx

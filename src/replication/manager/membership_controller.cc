@@ -47,7 +47,11 @@ MembershipController::SyncQuorum MembershipController::get_sync_quorum(const Req
 template <typename Request>
 Status MembershipController::check_new_change(const Request& request) {
   // Other changes merge with those that the manager has not heard of, but a reused node id cannot.
-  if (std::is_same_v<Request, AddNodes>) MINITX_RETURN_IF_ERROR(replicas_.check_confirmation());
+  if constexpr (std::is_same_v<Request, AddNodes>) {
+    MINITX_RETURN_IF_ERROR(replicas_.check_confirmation());
+    // The copies of a new node would later show that no move has happened.
+    MINITX_RETURN_IF_ERROR(replicas_.check_managers_unreplaced());
+  }
   return check_quorum(get_sync_quorum(request), /*min_version=*/0);
 }
 

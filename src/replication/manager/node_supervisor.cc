@@ -213,12 +213,15 @@ void NodeSupervisor::send_ballot(size_t index) {
   std::vector<const Report*> reports;
   reports.reserve(replicas_.size());
   for (const ReplicaView& replica : replicas_) reports.push_back(&replica.report);
-  replicas_[index].channel->send(CurrentBallot{
+  const ReplicaView& receiver = replicas_[index];
+  receiver.channel->send(CurrentBallot{
       announced_ballot_,
-      ballot_confirmation_ == Confirmation::kStored && !replicas_[index].awaits_confirmation(),
+      ballot_confirmation_ == Confirmation::kStored && !receiver.awaits_confirmation(),
       diverges_from_majority(*reports[index], reports), detector_.get_persisted_positions(node_id_),
-      get_stored_exclusion(), host_.get_round(), replicas_[index].generation,
-      keeper_.get_stored_state().ballots[node_id_].generations});
+      get_stored_exclusion(), host_.get_round(), receiver.generation,
+      keeper_.get_stored_state().ballots[node_id_].generations,
+      replicas_.size() > 1 && is_predecessor_fenced(index, /*round=*/0, /*membership_version=*/0,
+                                                    receiver.generation.directory)});
 }
 
 void NodeSupervisor::handle_stored_ballot() {

@@ -33,10 +33,13 @@ class NodeSupervisor {
     virtual uint64_t get_round() const = 0;
     // Returns whether has_voters_since holds for any node.
     virtual bool has_node_with_voters_since(uint64_t round) const = 0;
-    // Likewise for has_half_of_copies.
+    // Likewise for has_half_of_copies, without the hosts that have a reverted copy of any node.
     virtual bool has_node_with_half_of_copies() const = 0;
     // Sends the round to the replicas of all nodes, which return it.
     virtual void announce_round() = 0;
+    // For an attached replica without a generation. set_generation follows once that is stored.
+    virtual void issue_awaited_generation(NodeId node_id, size_t replica_index,
+                                          const Report& report) = 0;
   };
 
   // The node must be in the keeper's stored membership. The references must outlive the supervisor.
@@ -47,8 +50,15 @@ class NodeSupervisor {
 
   // Returns the index of the replica at `address` in the stored membership.
   std::optional<size_t> find_replica(const std::string& address) const;
-  // `channel` must stay valid until detach_replica.
+  // `channel` must stay valid until detach_replica. A replica with an empty `generation` gets one
+  // once may_supersede_directory holds.
   void attach_replica(size_t index, Generation generation, MessageChannel& channel);
+  void set_generation(size_t index, Generation generation) {
+    replicas_[index].generation = generation;
+  }
+  // Returns whether a new directory at `address` may get its generation. That ends the vote of the
+  // previous directory, so it waits until enough replicas are present to confirm the new one.
+  bool may_supersede_directory(size_t index, const std::string& address) const;
   // `is_member` is false if the replica has been replaced.
   void detach_replica(size_t index, bool is_member);
   void handle_report(size_t index, const Report& report);
@@ -66,8 +76,10 @@ class NodeSupervisor {
   // Returns whether voters that intersect every majority have returned `probe_id` or a later one.
   bool record_probe_answer(size_t index, uint64_t probe_id);
   // Returns whether the attached replicas whose logs pass intersect every majority. One of them
-  // would have stored a move of a manager.
-  bool has_half_of_copies() const;
+  // would have stored a move of a manager. Those on `skipped_hosts` do not count.
+  bool has_half_of_copies(const AddressSet& skipped_hosts = {}) const;
+  // Adds the host of each attached replica whose log shows a revert.
+  void add_reverted_hosts(AddressSet& hosts) const;
   // Returns whether the replacement of the replica at `index`, which `reported` has and the leader
   // lacks, is known to be undecided. `sender_address` is that of the reporting replica, if any.
   bool is_replacement_obsolete(const Membership& reported, uint32_t index,
@@ -120,8 +132,10 @@ class NodeSupervisor {
     bool is_confirmed = false;
 
     bool awaits_confirmation() const { return report.awaits_confirmation && !is_confirmed; }
+    bool awaits_generation() const { return channel != nullptr && generation.process == 0; }
     // See ReplicaEvidence.
     uint64_t get_new_directory_generation() const {
+      if (awaits_generation()) return UINT64_MAX;
       return generation.directory == report.directory_generations.own ? 0 : generation.directory;
     }
   };
@@ -174,6 +188,9 @@ class NodeSupervisor {
   // only the replicas that have returned `round`.
   bool may_confirm_replica(size_t index, uint64_t round) const;
   bool are_managers_current(size_t index, uint64_t round) const;
+  bool is_copy_reverted(size_t index) const;
+  // Returns the version of the membership that fences the replica's former addresses, or 0.
+  uint64_t get_fencing_version(size_t index) const;
   bool is_predecessor_fenced(size_t index, uint64_t round, uint64_t membership_version,
                              uint64_t directory_generation = 0) const;
   // Asks the voters of the other nodes for the proof of are_managers_current if it stays missing.

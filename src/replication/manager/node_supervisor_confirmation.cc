@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/safety_rules.h"
+#include "config/address.h"
 #include "control/former_addresses.h"
 #include "control/quorum.h"
 #include "manager/election.h"
@@ -29,10 +30,18 @@ void NodeSupervisor::update_confirmations() {
     return is_predecessor_fenced(replacement.index, /*round=*/0,
                                  keeper_.get_state().membership.version);
   });
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    if (replicas_[index].awaits_generation() &&
+        replicas_[index].report.status.role != ReplicaRole::kDown &&
+        may_supersede_directory(index, get_config().replicas[index].address)) {
+      host_.issue_awaited_generation(node_id_, index, replicas_[index].report);
+    }
+  }
   if (ballot_confirmation_ == Confirmation::kMissing) return;
   for (size_t index = 0; index < replicas_.size(); ++index) {
     ReplicaView& replica = replicas_[index];
-    if (!replica.awaits_confirmation() || !may_confirm_replica(index, replica.attach_round))
+    if (!replica.awaits_confirmation() || replica.awaits_generation() ||
+        !may_confirm_replica(index, replica.attach_round))
       continue;
     replica.is_confirmed = true;
     send_ballot(index);
@@ -46,10 +55,23 @@ bool NodeSupervisor::may_confirm_replica(size_t index, uint64_t round) const {
   const ReplicaView& replica = replicas_[index];
   if (replica.report.status.last_lsn != 0 && replica.get_new_directory_generation() == 0)
     return true;
-  const Membership& membership = keeper_.get_state().membership;
-  const bool has_moved = !get_replacement(membership, node_id_, index).former_addresses.empty();
-  return is_predecessor_fenced(index, round, has_moved ? membership.version : 0,
+  return is_predecessor_fenced(index, round, get_fencing_version(index),
                                replica.get_new_directory_generation()) ||
+         !is_rule_enabled(SafetyRule::kSyncedReplacement);
+}
+
+uint64_t NodeSupervisor::get_fencing_version(size_t index) const {
+  const Membership& membership = keeper_.get_state().membership;
+  return get_replacement(membership, node_id_, index).former_addresses.empty() ? 0
+                                                                               : membership.version;
+}
+
+bool NodeSupervisor::may_supersede_directory(size_t index, const std::string& address) const {
+  if (find_replica(address) != index) return false;
+  // Before the first failure entry, no directory has a vote to lose.
+  return keeper_.get_state().failure_log.find_latest_entry(node_id_) == nullptr ||
+         !witnesses_.get_waiver(node_id_).empty() ||
+         is_predecessor_fenced(index, /*round=*/0, get_fencing_version(index)) ||
          !is_rule_enabled(SafetyRule::kSyncedReplacement);
 }
 
@@ -96,13 +118,27 @@ bool NodeSupervisor::record_probe_answer(size_t index, uint64_t probe_id) {
   return intersects_every_majority(voter_count, replicas_.size());
 }
 
-bool NodeSupervisor::has_half_of_copies() const {
+bool NodeSupervisor::is_copy_reverted(size_t index) const {
+  const Report& report = replicas_[index].report;
+  return report.status.last_lsn != 0 &&
+         (report.conflict_lsn != 0 ||
+          report.status.last_lsn < detector_.get_watermark(node_id_, index));
+}
+
+void NodeSupervisor::add_reverted_hosts(AddressSet& hosts) const {
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    if (is_copy_reverted(index))
+      hosts.insert(get_address_host(get_config().replicas[index].address));
+  }
+}
+
+bool NodeSupervisor::has_half_of_copies(const AddressSet& skipped_hosts) const {
   size_t copy_count = 0;
   for (size_t index = 0; index < replicas_.size(); ++index) {
-    const Report& report = replicas_[index].report;
     // A reverted disk may have lost the move.
-    copy_count += report.status.last_lsn != 0 && report.conflict_lsn == 0 &&
-                  report.status.last_lsn >= detector_.get_watermark(node_id_, index);
+    copy_count += replicas_[index].report.status.last_lsn != 0 && !is_copy_reverted(index) &&
+                  (skipped_hosts.empty() ||
+                   !skipped_hosts.contains(get_address_host(get_config().replicas[index].address)));
   }
   return intersects_every_majority(copy_count, replicas_.size());
 }

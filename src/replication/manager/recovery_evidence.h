@@ -24,7 +24,8 @@ struct ReplicaEvidence {
   // The replica has restarted, and the connected replicas do not suffice to confirm its ballot.
   bool is_unconfirmable = false;
   // The Generation::directory of the replica if no manager has confirmed it yet, and otherwise 0.
-  // Until then, a process on another directory may be a voter at this address.
+  // Until then, a process on another directory may be a voter at this address. UINT64_MAX if
+  // the generation is not issued yet.
   uint64_t new_directory_generation = 0;
 };
 

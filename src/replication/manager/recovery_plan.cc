@@ -218,9 +218,11 @@ RecoveryPlan continue_election(const RecoveryEvidence& evidence, const ElectionE
                 fmt::format("the other replicas are storing that replica {} has a new directory",
                             evidence.replicas[index].address)};
   }
-  if (is_answer_expected && !election.has_grace_period_ended) {
+  const bool awaits_sync = !are_promises_synced(evidence, copies, index);
+  if ((is_answer_expected || awaits_sync) && !election.has_grace_period_ended) {
     return await_election(RecoveryStep::kAwaitGracePeriod);
   }
+  if (awaits_sync) return Wait{WaitKind::kElection, "the replicas are syncing the new ballot"};
   return PromoteReplica{index};
 }
 

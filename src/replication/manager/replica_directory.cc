@@ -116,8 +116,25 @@ bool ReplicaDirectory::has_node_with_voters_since(uint64_t round) const {
   });
 }
 
+// A move adds no record to a log, so the copy of an idle node passes although it has lost one.
 bool ReplicaDirectory::has_node_with_half_of_copies() const {
-  return std::ranges::any_of(supervisors_, &NodeSupervisor::has_half_of_copies);
+  AddressSet reverted_hosts;
+  for (const NodeSupervisor& supervisor : supervisors_)
+    supervisor.add_reverted_hosts(reverted_hosts);
+  return std::ranges::any_of(supervisors_, [&](const NodeSupervisor& supervisor) {
+    return supervisor.has_half_of_copies(reverted_hosts);
+  });
+}
+
+Status ReplicaDirectory::check_managers_unreplaced() const {
+  if (witnesses_.uses_etcd() || keeper_.get_state().failure_log.get_epoch() == 0 ||
+      has_node_with_half_of_copies()) {
+    return {};
+  }
+  return make_error(StatusCode::kUnavailable,
+                    "no node has half of its copies, so the managers may have been replaced; "
+                    "return the disks, or use `minitx salvage`: node_count={}",
+                    supervisors_.size());
 }
 
 void ReplicaDirectory::announce_round() {
@@ -226,6 +243,13 @@ bool ReplicaDirectory::handle_message(SessionId id, const Report& report) {
   if (!session.registration) return false;
   if (session.replica_index) {
     close_superseded_sessions(id, report);
+    // The process has advanced the generation of its directory.
+    if (session.generation.process != 0 &&
+        report.generation.process == session.generation.process &&
+        report.generation > session.generation) {
+      session.generation = report.generation;
+      supervisors_[session.hello.node_id].set_generation(*session.replica_index, report.generation);
+    }
     if (is_superseded(session, *session.replica_index)) return false;
     supervisors_[session.hello.node_id].handle_report(*session.replica_index, report);
     if (std::exchange(session.returned_round, report.round) != report.round) {
@@ -384,24 +408,58 @@ void ReplicaDirectory::schedule_admission(SessionId id) {
           !session.has_answered_probe && is_rule_enabled(SafetyRule::kLiveRegistration)) {
         return session.channel.send(SubscriptionProbe{});
       }
-      // A quorum that has not known this voter may have counted an earlier process in its place.
-      const bool is_unknown_voter =
-          is_voter(session.report->status) && node_id < supervisors_.size() &&
-          supervisors_[node_id].is_state_confirmed() &&
-          get_generation(node_id, index, keeper_).process != 0 &&
-          session.report->generation > get_generation(node_id, index, keeper_);
-      close_superseded_sessions(id, *session.report);
-      session.generation = is_unknown_voter
-                               ? Generation{}
-                               : assign_generation(node_id, index, *session.report,
-                                                   is_attached(node_id, index), keeper_);
+      assign_generation(id, index);
     }
   }
   // A deposed leader must not give a restarted replica an old ballot (S14).
   keeper_.run_when_stored([this, id] { admit_session(id); });
 }
 
+void ReplicaDirectory::assign_generation(SessionId id, size_t replica_index) {
+  Session& session = sessions_.at(id);
+  const Report& report = *session.report;
+  const NodeId node_id = session.hello.node_id;
+  const NodeSupervisor* supervisor =
+      node_id < supervisors_.size() ? &supervisors_[node_id] : nullptr;
+  const Generation known = get_generation(node_id, replica_index, keeper_);
+  // A quorum that has not known this voter may have counted an earlier process in its place.
+  const bool is_unknown_voter =
+      is_voter(report.status) && supervisor != nullptr && supervisor->is_state_confirmed() &&
+      known.process != 0 && report.generation.process != known.process && report.generation > known;
+  close_superseded_sessions(id, report);
+  const Generation latest = get_generation(node_id, replica_index, keeper_);
+  const bool has_rival = is_attached(node_id, replica_index);
+  const Admission admission = choose_admission(latest, report, has_rival);
+  if (is_unknown_voter || admission == Admission::kSuperseded) return;
+  if (admission == Admission::kLatestProcess) {
+    session.generation = latest;
+  } else if (admission == Admission::kNewDirectory && supervisor != nullptr &&
+             !supervisor->may_supersede_directory(replica_index, session.registration->address)) {
+    session.awaits_generation =
+        !has_rival ||
+        sessions_.at(attached_sessions_.at({node_id, replica_index})).awaits_generation;
+  } else {
+    session.generation = issue_generation(node_id, replica_index, report, keeper_);
+  }
+}
+
+void ReplicaDirectory::issue_awaited_generation(NodeId node_id, size_t replica_index,
+                                                const Report& report) {
+  const SessionId id = attached_sessions_.at({node_id, replica_index});
+  Session& session = sessions_.at(id);
+  if (!std::exchange(session.awaits_generation, false)) return;
+  session.generation = issue_generation(node_id, replica_index, report, keeper_);
+  keeper_.run_when_stored([=, this] {
+    const auto found = sessions_.find(id);
+    if (found == sessions_.end()) return;
+    supervisors_[node_id].set_generation(replica_index, found->second.generation);
+    supervisors_[node_id].send_ballots();
+    supervisors_[node_id].request_reports();
+  });
+}
+
 bool ReplicaDirectory::is_superseded(const Session& session, size_t replica_index) const {
+  if (session.awaits_generation) return false;
   return session.generation != get_generation(session.hello.node_id, replica_index, keeper_) ||
          session.generation.process == 0;
 }
@@ -409,6 +467,9 @@ bool ReplicaDirectory::is_superseded(const Session& session, size_t replica_inde
 void ReplicaDirectory::close_superseded_sessions(SessionId id, const Report& report) {
   const NodeId node_id = sessions_.at(id).hello.node_id;
   if (!adopt_generations(node_id, report, keeper_)) return;
+  keeper_.run_when_stored([this, node_id] {
+    if (node_id < supervisors_.size()) supervisors_[node_id].send_ballots();
+  });
   for (size_t index = 0; index < kMaxReplicaCount; ++index) {
     const auto found = attached_sessions_.find({node_id, index});
     if (found != attached_sessions_.end() && found->second != id &&
@@ -449,8 +510,12 @@ void ReplicaDirectory::attach_session(SessionId id, size_t replica_index) {
     return close_session(id);
   }
   if (const auto found = attached_sessions_.find(key); found != attached_sessions_.end()) {
-    // A process has abandoned its older connection.
-    if (found->second > id && !is_superseded(sessions_.at(found->second), replica_index)) {
+    // A process has abandoned its older connection. One without a generation displaces none with
+    // it.
+    const Session& rival = sessions_.at(found->second);
+    if (!is_superseded(rival, replica_index) &&
+        (rival.awaits_generation == session.awaits_generation ? found->second > id
+                                                              : session.awaits_generation)) {
       return close_session(id);
     }
     close_session(found->second);

@@ -50,6 +50,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   std::optional<NodeId> find_unconfirmed_node() const;
   // Fails if there is such a node.
   Status check_confirmation() const;
+  // Fails if lost or reverted replicas may have approved a move of the managers.
+  Status check_managers_unreplaced() const;
   bool is_stopping() const override { return is_stopping_; }
   // Precondition: the node is in the stored membership.
   NodeSupervisor& get_supervisor(NodeId node_id) { return supervisors_[node_id]; }
@@ -78,8 +80,10 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
     bool awaits_replica_state = false;
     bool has_answered_probe = false;
     uint64_t synced_membership_version = 0;
-    // Empty if the replica is no member, or is superseded.
+    // Empty if the replica is no member, is superseded, or awaits it.
     Generation generation;
+    // See NodeSupervisor::may_supersede_directory.
+    bool awaits_generation = false;
     // The latest report, while the session is not attached.
     std::optional<Report> report;
     uint64_t returned_round = 0;
@@ -96,6 +100,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   bool has_node_with_voters_since(uint64_t round) const override;
   bool has_node_with_half_of_copies() const override;
   void announce_round() override;
+  void issue_awaited_generation(NodeId node_id, size_t replica_index,
+                                const Report& report) override;
 
   bool handle_message(SessionId id, const Registration& registration);
   bool handle_message(SessionId id, const Report& report);
@@ -115,6 +121,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   Status adopt_decided_membership(Membership membership, std::string_view sender_address = {});
   // Adopts the generations of `report`, and closes the sessions that they supersede, except `id`.
   void close_superseded_sessions(SessionId id, const Report& report);
+  // Precondition: the session has a report, and is not attached.
+  void assign_generation(SessionId id, size_t replica_index);
   bool is_superseded(const Session& session, size_t replica_index) const;
   void answer_stopping_replica(Session& session);
   // Refuses the replica, and returns false, unless `status` is ok.

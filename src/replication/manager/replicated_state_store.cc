@@ -43,6 +43,7 @@ void ReplicatedStateStore::start() {
 Status ReplicatedStateStore::start_consensus() {
   // Another cluster's state could otherwise win an election, and overwrite the other copies.
   MINITX_RETURN_IF_ERROR(decode_state(cluster_id_, copy_.get_values()).status());
+  copy_.bind_address(address_);
   evidence_reporter_.schedule_report();
   const ManagerList& stored_list = copy_.get_manager_list();
   const bool has_state = copy_.get_position().version != 0;

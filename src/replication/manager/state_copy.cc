@@ -13,6 +13,7 @@ namespace {
 constexpr char kPositionKey[] = "position";
 constexpr char kOverrideKey[] = "managers";
 constexpr char kManagerListKey[] = "manager_list";
+constexpr char kAddressKey[] = "own_address";
 constexpr char kPromiseKey[] = "promised_term";
 constexpr char kEvidenceKey[] = "displaced_evidence";
 constexpr Duration kRetryDelay = 250ms;
@@ -95,7 +96,19 @@ Status StateCopy::decode_state(StoredState stored) {
     override_file_addresses_ = address_override.file_addresses;
   }
   MINITX_RETURN_IF_ERROR(extract_value(values_, kManagerListKey, manager_list_));
+  MINITX_RETURN_IF_ERROR(extract_value(values_, kAddressKey, address_));
   return extract_displaced_evidence(values_, evidence_);
+}
+
+void StateCopy::bind_address(const std::string& address) {
+  if (address_ == address) return;
+  unwritten_address_ = address;
+  if (address_.empty() || std::ranges::count(manager_list_.addresses, address) == 0) return;
+  spdlog::warn("the directory is that of another manager: address={} directory_address={}", address,
+               address_);
+  promised_term_ = get_promised_term();
+  position_ = stored_position_ = {};
+  store_value(kPromiseKey, encode(promised_term_));
 }
 
 bool StateCopy::has_disk_fault() const {
@@ -144,6 +157,8 @@ void StateCopy::set_evidence(StoreEvidence evidence) {
 
 void StateCopy::store_value(const std::string& key, Bytes value) {
   pending_changes_[key] = std::move(value);
+  if (!unwritten_address_.empty())
+    pending_changes_[kAddressKey] = encode(std::exchange(unwritten_address_, {}));
   // A state without a position would count as one of version 0.2.1.
   pending_changes_[kPositionKey] = encode(position_);
   start_write();

@@ -40,6 +40,9 @@ class StateCopy {
   // Returns whether a recent write has succeeded. Otherwise starts one that changes nothing.
   bool check_disk();
 
+  // The next write stores `address` as that of this copy. The copy of a peer has the generation of
+  // every address, so its state then counts as empty, and remains only as evidence.
+  void bind_address(const std::string& address);
   // If `is_snapshot`, removes the values that are not in `values`.
   void apply_update(StatePosition position, StateValues values, bool is_snapshot);
   // These three values are not replicated.
@@ -63,6 +66,8 @@ class StateCopy {
   Term promised_term_;
   Term stored_promise_;
   ManagerList manager_list_;
+  std::string address_;  // As loaded. Empty up to release 0.5.0.
+  std::string unwritten_address_;
   std::vector<std::string> override_file_addresses_;
   StoreEvidence evidence_;
   uint64_t store_version_ = 0;

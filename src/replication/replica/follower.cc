@@ -64,11 +64,18 @@ void Follower::disconnect() {
   primary_detector_.stop_monitoring();
   acknowledgment_timer_.cancel();
   submission_timer_.cancel();
+  exit_timer_.cancel();
   ++session_id_;
   session_ = {};
   incarnation_ = scheduler_.generate_random();
   if (copy_.has_incomplete_import()) copy_.abort_import();
   observer_.handle_follower_change();
+}
+
+void Follower::leave_primary() {
+  if (!is_voter_ || !has_primary() || session_.phase != Phase::kStreaming) return disconnect();
+  exit_timer_.start_after(options_.disk_stall_timeout, [this] { disconnect(); });
+  schedule_acknowledgment(Duration::zero());
 }
 
 bool Follower::is_catching_up() const {
@@ -168,6 +175,7 @@ bool Follower::handle_message(const BeginLog& begin) {
   }
   session_.phase = Phase::kStreaming;
   copy_.get_fork_detector().clear_conflict();
+  update_log_end();
   session_.rejoin_lsn = std::max(begin.rejoin_lsn, copy_.get_storage().get_consistent_lsn());
   if (!is_rule_enabled(SafetyRule::kCatchUpBeforeQuorum)) is_voter_ = true;
   primary_detector_.record_progress();
@@ -244,6 +252,7 @@ bool Follower::handle_batch(ByteView batch, const Append& append) {
     spdlog::warn("a batch from the primary is refused: {}", status.message());
     return false;
   }
+  update_log_end();
   // An inconsistent copy reports no LSN, so a graceful stop would see no progress.
   if (!copy_.is_consistent()) session_.copied_bytes += batch.size();
   if (!flush_timer_.is_pending()) {
@@ -255,6 +264,12 @@ bool Follower::handle_batch(ByteView batch, const Append& append) {
       append.awaits_receipt && copy_.get_sync_latency() > session_.round_trip_time;
   schedule_acknowledgment(is_urgent ? Duration::zero() : options_.acknowledgment_delay);
   return true;
+}
+
+void Follower::update_log_end() {
+  const Lsn lsn = copy_.get_log().get_last_lsn();
+  session_.log_end = {lsn, copy_.get_digests().find_position(lsn).digest};
+  observer_.handle_log_end_change();
 }
 
 // A sync that is faster than a round trip makes the submission unnecessary, unless it is late.
@@ -338,7 +353,8 @@ void Follower::send_acknowledgment() {
                              .is_log_full = copy_.is_log_full(),
                              .lacks_space_for_copy = lacks_space_for_copy(),
                              .is_primary_monitored = primary_detector_.is_monitored(),
-                             .incarnation = incarnation_};
+                             .incarnation = incarnation_,
+                             .is_exiting = exit_timer_.is_pending()};
   if (session_.phase == Phase::kStreaming) {
     acknowledgment.received_lsn = copy_.get_log().get_last_lsn();
     acknowledgment.synced_lsn = copy_.get_log().get_synced_lsn();

@@ -26,6 +26,8 @@ class Follower {
     virtual bool may_follow_history(std::span<const PrimaryTerm> terms) = 0;
     // The result of is_voter, has_primary or is_fenced may have changed.
     virtual void handle_follower_change() = 0;
+    // The result of get_log_end has changed.
+    virtual void handle_log_end_change() = 0;
   };
 
   // The references must outlive the follower.
@@ -37,6 +39,9 @@ class Follower {
   void accept_connection(std::unique_ptr<Connection> connection, Ballot ballot);
   // Acknowledges nothing more to the current primary. The proxy may do so until is_fenced().
   void disconnect();
+  // Disconnects once the primary has persisted the records whose replies relied on this follower,
+  // or after disk_stall_timeout. Other nodes could otherwise hold points that no watermark covers.
+  void leave_primary();
   // Disconnects from a primary that is no longer a member.
   void check_membership();
   void handle_copy_change();
@@ -52,6 +57,8 @@ class Follower {
   void set_generation(Generation generation) { generation_ = generation; }
   void set_voter(bool is_voter) { is_voter_ = is_voter; }
   uint64_t get_incarnation() const { return incarnation_; }
+  // LSN 0 until the log matches that of the present primary.
+  LogEnd get_log_end() const { return session_.log_end; }
   bool has_primary() const { return primary_detector_.has_primary(); }
   // Returns whether it follows no primary, and its log has all that was acknowledged.
   bool is_fenced() const { return !channel_.is_open() && !journal_.is_revoking(); }
@@ -77,6 +84,7 @@ class Follower {
     std::string primary_address;
     Lsn primary_lsn = 0;  // The end of its log at Lead.
     Lsn rejoin_lsn = 0;
+    LogEnd log_end;
     bool is_marking_intact = false;
     bool is_hand_over_requested = false;  // By the connection.
     Bytes fragments;
@@ -104,6 +112,7 @@ class Follower {
   bool handle_batch(ByteView batch, const Append& append);
   bool handle_piece(ByteView piece);
   void handle_detector_change();
+  void update_log_end();
   void complete_catch_up();
   void schedule_submission();
   void schedule_acknowledgment(Duration delay);
@@ -130,6 +139,7 @@ class Follower {
   PrimaryDetector primary_detector_;
   Timer flush_timer_;
   Timer acknowledgment_timer_;
+  Timer exit_timer_{scheduler_};  // Pending from leave_primary until the disconnection.
   Timer submission_timer_{scheduler_};
   Lsn awaited_lsn_ = 0;  // Valid while submission_timer_ is pending.
 };

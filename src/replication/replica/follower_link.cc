@@ -111,6 +111,19 @@ void FollowerLink::send_read_round() {
   if (progress_.is_voter && is_responsive()) send_append(AppendKind::kReadRound, {});
 }
 
+void FollowerLink::release_exiting_follower(Lsn replicated_lsn) {
+  const Lsn persisted_lsn = context_.copy.get_persisted_lsn();
+  if (!session_.is_exiting ||
+      (persisted_lsn < session_.sent_lsn &&
+       (progress_.received_lsn < session_.sent_lsn || persisted_lsn < replicated_lsn))) {
+    return;
+  }
+  timer_.defer([this] {
+    reconnect();
+    context_.observer.handle_follower_progress();
+  });
+}
+
 void FollowerLink::request_submission(Lsn lsn) {
   if (progress_.is_voter && is_responsive() && context_.observer.is_submission_awaited() &&
       std::max(progress_.submitted_lsn, session_.awaited_lsn) < std::min(lsn, session_.sent_lsn)) {
@@ -239,6 +252,7 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   session_.is_log_full = acknowledgment.is_log_full;
   session_.is_primary_monitored = acknowledgment.is_primary_monitored;
   session_.incarnation = acknowledgment.incarnation;
+  session_.is_exiting = acknowledgment.is_exiting;
   update_reader_retention();
   update_discard_check(acknowledgment.lacks_space_for_copy);
   if (session_.phase < Phase::kReading) {
@@ -313,6 +327,7 @@ void FollowerLink::update_reader_retention() {
 }
 
 bool FollowerLink::is_window_full() const {
+  if (session_.is_exiting) return true;
   // A follower first completes its checkpoint, unless that needs more records to be persisted.
   if (session_.is_log_full && is_sending_log() &&
       (session_.sent_lsn <= context_.copy.get_persisted_lsn() ||

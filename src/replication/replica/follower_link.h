@@ -84,6 +84,9 @@ class FollowerLink {
   // monitor the primary.
   void send_heartbeat();
   void send_read_round();
+  // Disconnects an exiting follower that has all that was sent, once `replicated_lsn` or that is
+  // persisted.
+  void release_exiting_follower(Lsn replicated_lsn);
   // Tells the follower that a reply waits for `lsn`, unless it knows that.
   void request_submission(Lsn lsn);
   // See ReplicatedLog.
@@ -128,6 +131,7 @@ class FollowerLink {
     bool follows_copy = false;
     bool is_log_full = false;  // On the follower.
     bool is_primary_monitored = false;
+    bool is_exiting = false;
     // Set while a read is in progress.
     std::optional<TimePoint> read_start_time;
     // The rate limit allows the next read from this time on.

@@ -278,7 +278,12 @@ Ballot LocalCopy::raise_ballot(Ballot ballot) {
   if (is_loaded() && storage_.get_metadata().promised_ballot < ballot_) {
     ReplicaMetadata metadata = storage_.get_metadata();
     metadata.promised_ballot = ballot_;
-    storage_.save_metadata(metadata, [] {});
+    unsynced_ballot_ = ballot_;
+    storage_.save_metadata(metadata, [this, ballot = ballot_] {
+      if (unsynced_ballot_ != ballot) return;
+      unsynced_ballot_ = 0;
+      observer_.handle_promise_sync();
+    });
   }
   return ballot_;
 }

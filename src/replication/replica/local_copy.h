@@ -27,6 +27,8 @@ class LocalCopy final : private StorageHandler {
     virtual void handle_sealed_batch(ByteView batch) = 0;
     virtual void handle_storage_progress() = 0;
     virtual void handle_image_progress() = 0;
+    // has_unsynced_promise has become false.
+    virtual void handle_promise_sync() {}
     virtual void handle_fatal_error(Status error) = 0;
   };
 
@@ -69,6 +71,7 @@ class LocalCopy final : private StorageHandler {
   bool is_intact() const;
   // Durably records a lower bound for the node's ballot, without waiting. Returns the bound.
   Ballot raise_ballot(Ballot ballot);
+  bool has_unsynced_promise() const { return unsynced_ballot_ != 0; }
   // Returns the highest LSN that is known to be persisted on a majority.
   Lsn get_persisted_lsn() const { return persisted_lsn_; }
   // Returns the last data record that the directory showed to be persisted when it was read, or 0.
@@ -153,6 +156,7 @@ class LocalCopy final : private StorageHandler {
   // Set while the directory holds the files of another node or address.
   std::string foreign_file_prefix_;
   Ballot ballot_ = 0;
+  Ballot unsynced_ballot_ = 0;  // Of the promise that is being written, or 0.
   Lsn persisted_lsn_ = 0;
   std::pair<uint64_t, Lsn> log_before_import_;  // Its id and its synced LSN.
   Lsn persisted_lsn_before_import_ = 0;

@@ -14,6 +14,8 @@ namespace {
 
 // A hand-over restarts each copy, so a stall must then last this many more disk_stall_timeouts.
 constexpr int kCopyStallFactor = 10;
+// A client repeats its read if the follower that confirms it lacks more unpersisted batches.
+constexpr size_t kMaxBatchDigestCount = 8;
 
 }  // namespace
 
@@ -113,6 +115,8 @@ void Primary::flush_log() {
 void Primary::handle_sealed_batch(ByteView batch) {
   const BatchHeader header = get_batch_header(batch);
   unpersisted_bytes_.add_bytes(header.get_last_lsn(), batch.size());
+  if (latest_batch_ends_.size() == kMaxBatchDigestCount) latest_batch_ends_.pop_front();
+  latest_batch_ends_.push_back({header.get_last_lsn(), find_digest(header.get_last_lsn())});
   if (!commit_groups_.empty() && header.first_lsn <= commit_groups_.back().last_lsn) {
     commit_groups_.back().sealed_bytes += batch.size();
   }
@@ -210,6 +214,7 @@ void Primary::update_positions() {
     unpersisted_bytes_.release_bytes(synced_lsn);
     remove_commit_groups(synced_lsn);
   }
+  for (const auto& link : links_) link->release_exiting_follower(replicated_lsn_);
   if (is_handing_over_) check_hand_over();
   observer_.handle_log_progress();
 }
@@ -259,6 +264,12 @@ Quorum Primary::get_voters() const {
     if (tag != 0) quorum.voters.push_back({links_[index]->get_address(), tag});
   }
   return quorum;
+}
+
+void Primary::append_batch_digests(std::vector<uint32_t>& digests) const {
+  for (const LogEnd& end : latest_batch_ends_) {
+    if (end.lsn > get_persisted_lsn()) digests.push_back(end.digest);
+  }
 }
 
 size_t Primary::get_connected_count() const {

@@ -95,6 +95,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   bool has_quorum() const override;
   uint64_t get_voter_set_id() const override;
   Quorum get_voters() const override;
+  void append_batch_digests(std::vector<uint32_t>& digests) const override;
   Status get_write_status() const override;
   bool has_healthy_follower_majority() const override;
 
@@ -159,6 +160,7 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   uint64_t confirmed_read_round_ = 0;
   // One per pass with an unpersisted record, so max_unpersisted_bytes bounds it.
   std::deque<CommitGroup> commit_groups_;
+  std::deque<LogEnd> latest_batch_ends_;
   ByteWindow unpersisted_bytes_;
   SmoothedDuration sync_latency_;
   BacklogLimit backlog_limit_;

@@ -112,7 +112,7 @@ void ReplicaCore::start_exit() {
                                    [this] { start_hand_over("it is exiting"); });
   }
   if (primary_) return start_hand_over("it is exiting");
-  follower_.disconnect();
+  follower_.leave_primary();
   continue_exit();
 }
 
@@ -329,7 +329,8 @@ void ReplicaCore::raise_ballot(Ballot ballot) {
 }
 
 void ReplicaCore::publish_ballot_tag() {
-  network_.publish_ballot_tag(make_ballot_tag(follower_.get_incarnation(), ballot_));
+  network_.publish_ballot_tag(make_ballot_tag(follower_.get_incarnation(), ballot_),
+                              follower_.get_log_end());
 }
 
 bool ReplicaCore::handle_message(const Promote& promotion) {

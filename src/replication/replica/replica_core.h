@@ -78,12 +78,14 @@ class ReplicaCore final : private LocalCopy::Observer,
   void handle_sealed_batch(ByteView batch) override;
   void handle_storage_progress() override;
   void handle_image_progress() override;
+  void handle_promise_sync() override { manager_.schedule_report(); }
   void handle_fatal_error(Status error) override;
   bool is_member(const std::string& address) const override;
   bool may_discard_record(Lsn lsn) const override;
   bool may_follow_history(std::span<const PrimaryTerm> terms) override;
   PrimaryTerm create_term() override;
   void handle_follower_change() override;
+  void handle_log_end_change() override { publish_ballot_tag(); }
   void handle_log_progress() override;
   bool is_failure_entry_unreachable() const override {
     return !participant_ && primary_->is_established() && !manager_.is_registered();
@@ -133,6 +135,9 @@ class ReplicaCore final : private LocalCopy::Observer,
   void store_membership(Task on_synced = [] {});
   void restore_generations(const DirectoryGenerations& stored);
   DirectoryGenerations get_directory_generations() const;
+  void update_own_generation(const CurrentBallot& current);
+  // `directory` is synced as DirectoryGenerations::own.
+  void adopt_own_generation(uint64_t directory);
   // Answers the tool, unless this fails.
   Status change_managers(uint64_t tool_id, const SetManagers& request);
 
@@ -168,6 +173,10 @@ class ReplicaCore final : private LocalCopy::Observer,
   std::vector<Generation> generations_;
   // See DirectoryGenerations::own.
   uint64_t own_directory_generation_ = 0;
+  // The successor of that which is being synced, or 0.
+  uint64_t next_directory_generation_ = 0;
+  // No copy from before the start of this process has the directory's latest generation.
+  bool has_advanced_generation_ = false;
   DirectoryGenerations synced_generations_;
   // A stopping replica keeps its role until it is exiting.
   bool is_stopping_ = false;

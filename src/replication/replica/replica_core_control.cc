@@ -95,10 +95,9 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
       manager_.schedule_report();
     }
   }
-  follower_.set_generation(current.generation);
+  update_own_generation(current);
   const bool has_new_generation = merge_generations(current.generations, generations_);
   if (has_new_generation && copy_.has_foreign_files()) manager_.schedule_report();
-  if (current.is_confirmed) own_directory_generation_ = current.generation.directory;
   if (get_directory_generations() != synced_generations_) store_membership();
   if (round_ != current.round || known_exclusion_ != current.stored_exclusion) {
     manager_.schedule_report();
@@ -361,7 +360,9 @@ Report ReplicaCore::create_report() {
   report.generation = follower_.get_generation();
   report.generations = generations_;
   report.process_id = process_id_;
+  report.has_unsynced_promise = copy_.has_unsynced_promise();
   report.directory_generations = get_directory_generations();
+  report.directory_generations.own = own_directory_generation_;
   // A directory with foreign files stores nothing, and its next process needs a new generation.
   if (!copy_.has_foreign_files())
     report.directory_generations.highest = synced_generations_.highest;

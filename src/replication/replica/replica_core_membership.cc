@@ -21,6 +21,10 @@ void ReplicaCore::store_membership(Task on_synced) {
         if (std::exchange(synced_generations_, generations).highest != generations.highest) {
           manager_.schedule_report();
         }
+        if (next_directory_generation_ != 0 && generations.own == next_directory_generation_) {
+          adopt_own_generation(std::exchange(next_directory_generation_, 0));
+          manager_.schedule_report();
+        }
         if (std::exchange(synced_membership_version_, version) != version) {
           manager_.get_channel().send(MembershipSynced{version});
         }
@@ -30,12 +34,41 @@ void ReplicaCore::store_membership(Task on_synced) {
 
 void ReplicaCore::restore_generations(const DirectoryGenerations& stored) {
   synced_generations_ = stored;
-  own_directory_generation_ = stored.own;
   for (const uint64_t directory : stored.highest) generations_.push_back({.directory = directory});
+  adopt_own_generation(stored.own);
+}
+
+void ReplicaCore::adopt_own_generation(uint64_t directory) {
+  own_directory_generation_ = directory;
+  const Generation generation{directory, follower_.get_generation().process};
+  if (generation.process != 0) follower_.set_generation(generation);
+  if (node_id_ >= membership_.nodes.size()) return;
+  const std::vector<ReplicaConfig>& replicas = membership_.nodes[node_id_].replicas;
+  const auto self = std::ranges::find(replicas, address_, &ReplicaConfig::address);
+  if (self != replicas.end()) raise_generation(self - replicas.begin(), generation, generations_);
+}
+
+// A restarted process syncs its directory's next generation before anyone else learns it, so no
+// crash leaves the directory behind. Every earlier copy then counts as another directory.
+void ReplicaCore::update_own_generation(const CurrentBallot& current) {
+  const Generation old_generation = follower_.get_generation();
+  const bool is_same_process = current.generation.process == old_generation.process;
+  if (current.generation.process == 0 || (is_same_process && current.generation < old_generation)) {
+    return;
+  }
+  if (!is_same_process) next_directory_generation_ = 0;
+  follower_.set_generation(current.generation);
+  if (!current.is_confirmed) return;
+  const uint64_t directory = current.generation.directory;
+  has_advanced_generation_ |= std::exchange(own_directory_generation_, directory) != directory;
+  if (current.may_advance_generation && !std::exchange(has_advanced_generation_, true)) {
+    next_directory_generation_ = make_next_generation_number(directory, process_id_);
+  }
 }
 
 DirectoryGenerations ReplicaCore::get_directory_generations() const {
-  DirectoryGenerations result{.own = own_directory_generation_};
+  DirectoryGenerations result{.own =
+                                  std::max(own_directory_generation_, next_directory_generation_)};
   for (const Generation& generation : generations_) result.highest.push_back(generation.directory);
   return result;
 }

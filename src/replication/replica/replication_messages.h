@@ -144,10 +144,12 @@ struct AppendReply {
   bool lacks_space_for_copy = false;
   bool is_primary_monitored = false;  // See PrimaryDetector.
   uint64_t incarnation = 0;           // See make_ballot_tag.
+  // The follower needs no further batch, and waits for the primary to close the connection.
+  bool is_exiting = false;
   MINITX_COMPACT_FIELDS(append_send_time, hold_time, read_round, received_lsn, submitted_lsn,
                         synced_lsn, written_piece_count, is_voter, is_disk_healthy,
                         latest_sync_latency, is_log_full, lacks_space_for_copy,
-                        is_primary_monitored, incarnation)
+                        is_primary_monitored, incarnation, is_exiting)
 };
 
 // The follower knows a ballot above the primary's.

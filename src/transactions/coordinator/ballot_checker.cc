@@ -1,6 +1,7 @@
 #include "coordinator/ballot_checker.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace minitx {
 namespace {
@@ -19,6 +20,7 @@ void BallotChecker::set_voters(VoterSet voters) {
 }
 
 uint64_t BallotChecker::start_check(uint64_t sequence, Connection& connection) {
+  if (std::exchange(skips_next_check_, false)) return 0;
   if (!is_confirmed_) {
     if (voters_.id != 0 && pending_reads_.empty() && scheduler_.get_time() >= retry_time_) {
       open_check(connection);
@@ -39,7 +41,8 @@ void BallotChecker::open_check(Connection& connection) {
 bool BallotChecker::hold_reply(Reply& reply) {
   const uint64_t sequence = reply.attempt_id.sequence;
   const auto read = std::ranges::lower_bound(pending_reads_, sequence, {}, &PendingRead::sequence);
-  if (read == pending_reads_.end() || read->sequence != sequence) return false;
+  if (read == pending_reads_.end() || read->sequence != sequence)
+    return reject_outdated_reply(reply);
   held_reply_count_ += read->reply == nullptr;
   read->reply = std::make_unique<Reply>(std::move(reply));
   if (!hold_timer_.is_pending()) {
@@ -48,7 +51,19 @@ bool BallotChecker::hold_reply(Reply& reply) {
   return true;
 }
 
-void BallotChecker::handle_confirmation(uint64_t sequence) {
+// The cause is nearly always a batch that has overtaken the reply, so the check stays open.
+bool BallotChecker::reject_outdated_reply(const Reply& reply) {
+  if (!reply.needs_client_check || log_end_.lsn <= reply.persisted_lsn ||
+      std::ranges::count(reply.batch_digests, log_end_.digest) != 0) {
+    return false;
+  }
+  skips_next_check_ = true;
+  observer_.handle_unconfirmed_read(reply.attempt_id.sequence);
+  return true;
+}
+
+void BallotChecker::handle_confirmation(uint64_t sequence, LogEnd log_end) {
+  log_end_ = log_end;
   is_confirmed_ = checked_set_id_ != 0;
   while (!pending_reads_.empty() && pending_reads_.front().sequence <= sequence) {
     const std::unique_ptr<Reply> reply = std::move(pending_reads_.front().reply);
@@ -59,7 +74,7 @@ void BallotChecker::handle_confirmation(uint64_t sequence) {
     } else {
       hold_timer_.start_after(kHoldTimeout, [this] { handle_check_failure(); });
     }
-    observer_.handle_confirmed_reply(node_id_, *reply);
+    if (!reject_outdated_reply(*reply)) observer_.handle_confirmed_reply(node_id_, *reply);
   }
 }
 

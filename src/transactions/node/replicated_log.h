@@ -72,6 +72,8 @@ class ReplicatedLog {
   // The present voters, whose ballot tags a client may check instead.
   virtual uint64_t get_voter_set_id() const { return 0; }
   virtual Quorum get_voters() const { return {}; }
+  // Appends the log's digests after the latest unpersisted batches.
+  virtual void append_batch_digests(std::vector<uint32_t>& /*digests*/) const {}
   // Returns whether the primary and its connected followers are a majority.
   virtual bool has_quorum() const = 0;
   // kUnavailable: too many bytes are unpersisted, so updates should wait. kResourceExhausted: the

@@ -214,9 +214,14 @@ struct Reply {
   ProvenWatermarks watermarks;
   // Bit i is set if indirect read item i was skipped, so that `data` has no bytes for it.
   uint64_t skipped_reads = 0;
+  // The sender has left the confirmation to the client. A voter's LogEnd above `persisted_lsn`
+  // must then have one of `batch_digests`, because the sender may have been reverted otherwise.
+  bool needs_client_check = false;
+  std::vector<uint32_t> batch_digests;
   MINITX_COMPACT_FIELDS(attempt_id, verdict, persisted_lsn, persistence_proof, position_proof,
                         vector, votes, data, failed_positions, refusal_code, reservation_queues,
-                        latest_start_time, failure_epoch, watermarks, skipped_reads)
+                        latest_start_time, failure_epoch, watermarks, skipped_reads,
+                        needs_client_check, batch_digests)
 };
 
 // Returns whether `reply` is a vote or a commit of an update with several participants.

@@ -116,6 +116,23 @@ TEST_F(EtcdStateStoreTest, KeepsTheLargestChangesAcrossAnEtcdCrash) {
   EXPECT_TRUE(state.values == expected_state.values);
 }
 
+TEST_F(EtcdStateStoreTest, ReissuedRevisionAllowsNoSwapOfAnEarlierWriterOrReader) {
+  ASSERT_NO_FATAL_FAILURE(start_etcd());
+  const auto writer = create_store();
+  const auto reader = create_store();
+  const uint64_t version = unwrap(swap_values(*writer, 0, {{"a", "old"}}));
+  ASSERT_EQ(unwrap(load_state(*reader)).version, version);
+  kill_etcd();
+  std::filesystem::remove_all(directory_ + "/etcd");
+  ASSERT_NO_FATAL_FAILURE(start_etcd());
+  const auto successor = create_store();
+  ASSERT_EQ(unwrap(swap_values(*successor, 0, {{"a", "new"}})), version);
+  for (StateStore* store : {writer.get(), reader.get()}) {
+    EXPECT_EQ(swap_values(*store, version, {}).status().code(), StatusCode::kFailedPrecondition);
+  }
+  EXPECT_TRUE(swap_values(*successor, version, {}).ok());
+}
+
 TEST_F(EtcdStateStoreTest, SkipsADeadEndpointAndTimesOutOnAPausedOne) {
   config_.etcd_endpoints.push_back("http://" + reserve_address());
   ASSERT_NO_FATAL_FAILURE(start_etcd());

@@ -40,6 +40,7 @@ struct ScriptedStream : StreamDelegate::Port {
     receipt = decode_message<JournalReceipt>(message).value();
   }
   BallotTag get_server_tag() override { return ballot_tag; }
+  void publish_log_end(LogEnd /*log_end*/) override {}
   void publish_receipt(const PublishedReceipt& /*receipt*/) override {}
 
   template <typename Message>

@@ -8,7 +8,9 @@ using testing::ElementsAre;
 constexpr BallotTag kTag = 41;
 
 struct CheckRecorder final : QuorumCheckHandler {
-  void handle_confirmation(uint64_t sequence) override { sequences.push_back(sequence); }
+  void handle_confirmation(uint64_t sequence, LogEnd /*log_end*/) override {
+    sequences.push_back(sequence);
+  }
   void handle_check_failure() override { has_failed = true; }
 
   Endpoint* endpoint = nullptr;
@@ -23,7 +25,7 @@ class QuorumCheckTest : public HostTest {
     start_hosts();
     start_proxy("follower");
     follower_ = &start_server("follower:1");
-    follower_->network.publish_ballot_tag(kTag);
+    follower_->network.publish_ballot_tag(kTag, {});
   }
 
   CheckRecorder& open_check(const Quorum& quorum = {1, {{"follower:1", kTag}}}) {
@@ -69,7 +71,7 @@ TEST_F(QuorumCheckTest, ReplyInTransitConfirmsNoLaterRead) {
   world_.get_network().block_link("follower", "client");
   send_read(recorder, 1);
   run_for(10ms);
-  follower_->network.publish_ballot_tag(kTag + 1);
+  follower_->network.publish_ballot_tag(kTag + 1, {});
   send_read(recorder, 2);
   run_for(10ms);
   world_.get_network().heal_partitions();
@@ -94,7 +96,7 @@ TEST_F(QuorumCheckTest, ClientsOfOnePassShareARequest) {
 }
 
 TEST_F(QuorumCheckTest, VoterOnTheClientsHostCounts) {
-  start_server("client:1").network.publish_ballot_tag(7);
+  start_server("client:1").network.publish_ballot_tag(7, {});
   EXPECT_FALSE(open_check({2, {{"follower:1", kTag}, {"client:1", 7}}}).has_failed);
   EXPECT_TRUE(open_check({2, {{"follower:1", kTag}, {"client:1", 8}}}).has_failed);
 }

@@ -267,6 +267,26 @@ SAFETY_RULE_TEST_F(ConsensusTest, EmptyDirectoryCompletesNoMajority,
   EXPECT_EQ(get_size(), 2);
 }
 
+TEST_F(ConsensusTest, DirectoryOfAPeerCompletesNoMajority) {
+  start_all();
+  world_.run_for(1s);
+  machines_[2].kill();
+  machines_[2].disk.restore_snapshot(machines_[1].disk.take_snapshot());
+  isolate_manager(0);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    if (start_count > 0) machines_[2].kill();
+    start_manager(2);
+    ASSERT_FALSE(wait_for_leader({1, 2}));
+  }
+  world_.get_network().heal_partitions();
+  ASSERT_TRUE(wait_for_leader({0, 1, 2}));
+  ASSERT_TRUE(set_size(leader_index_, 2));
+  world_.run_for(1s);
+  machines_[0].kill();
+  ASSERT_TRUE(wait_for_leader({1, 2}));
+  EXPECT_EQ(get_size(), 2);
+}
+
 SAFETY_RULE_TEST_F(ConsensusTest, OnlyTheLastAdmittedDirectoryCompletesAMajority,
                    SafetyRule::kManagerGenerations) {
   start_all();
@@ -355,6 +375,8 @@ TEST_P(StoredPromiseTest, RestartedVoterKeepsItsPromise) {
   machines_[leader_index_].kill();
   machines_[1].process->resume();
   world_.get_network().heal_partitions();
+  // It may have been frozen just before it learns that its first write is stored.
+  world_.run_for(1ms);
   // A resumed leader reports its former role and state until it is deposed.
   ASSERT_TRUE(world_.run_until([&] { return !machines_[1].is_leader(); }, 10s));
   ASSERT_TRUE(wait_for_leader({0, 1, 2}));

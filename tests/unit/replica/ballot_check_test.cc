@@ -5,7 +5,6 @@
 #include "links/relay.h"
 #include "links/routed_network.h"
 #include "replica/replication_messages.h"
-#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -43,7 +42,9 @@ class BallotCheckTest : public TestCluster {
                                                AcceptCallback callback) override {
       return routed_network_->listen(address, std::move(callback));
     }
-    void publish_ballot_tag(BallotTag tag) override { routed_network_->publish_ballot_tag(tag); }
+    void publish_ballot_tag(BallotTag tag, LogEnd log_end) override {
+      routed_network_->publish_ballot_tag(tag, log_end);
+    }
 
    private:
     SimulatedProcess& process_;
@@ -149,29 +150,67 @@ class RevertedBallotCheckTest : public BallotCheckTest {
     return message;
   }
 
+  // No later message passes between the replicas.
+  void revert_primary() {
+    message_ = record_next_batch();
+    start_checked_cluster(3);
+    world_.get_network().set_message_editor(
+        [this, remaining_count = 2](const MessageEvent& event) mutable -> std::vector<Bytes> {
+          if (get_message_type(event.data) == AppendReply::kType) return {};
+          const std::optional<Append> heartbeat = decode_message<Append>(event.data);
+          if (!heartbeat) return {Bytes(event.data)};
+          if (remaining_count-- <= 0) return {};
+          Append batch = decode_message<Append>(message_).value();
+          batch.sequence_number = heartbeat->sequence_number;
+          return {encode(Append::kType, batch)};
+        });
+    const Lsn last_lsn = get_replica(0).get_status().last_lsn;
+    wait_until([&] {
+      return get_replica(1).get_status().last_lsn > last_lsn &&
+             get_replica(2).get_status().last_lsn > last_lsn;
+    });
+  }
+
  private:
   void TestBody() override {}
+
+  Bytes message_;
 };
 
 TEST_F(RevertedBallotCheckTest, TagsConfirmNoReadOfAPrimaryThatLacksARecord) {
-  const Bytes message = record_next_batch();
+  revert_primary();
+  EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8), {.timeout = 20ms}).committed);
+}
+
+TEST_F(RevertedBallotCheckTest, TagsConfirmNoReadOfAPrimaryThatHasRegainedItsLogLength) {
+  revert_primary();
+  const SessionId session_id = coordinator_->create_session({});
+  for (uint64_t offset = 64; offset < 256; offset += 64) {
+    coordinator_->execute(session_id, Minitransaction().add(0, offset, 1), {},
+                          [](const TransactionResult&) {});
+    world_.run_for(1ms);
+  }
+  ASSERT_GT(get_replica(0).get_status().last_lsn, get_replica(1).get_status().last_lsn);
+  EXPECT_FALSE(execute(Minitransaction().read(0, 0, 8), {.timeout = 20ms}).committed);
+}
+
+TEST_F(BallotCheckTest, UnpersistedBatchesRepeatFewReads) {
   start_checked_cluster(3);
-  Append batch = decode_message<Append>(message).value();
-  world_.get_network().set_message_editor([&](const MessageEvent& event) -> std::vector<Bytes> {
-    if (get_message_type(event.data) == AppendReply::kType) return {};
-    const std::optional<Append> heartbeat = decode_message<Append>(event.data);
-    if (!heartbeat) return {Bytes(event.data)};
-    batch.sequence_number = heartbeat->sequence_number;
-    return {encode(Append::kType, batch)};
-  });
-  const Lsn last_lsn = get_replica(0).get_status().last_lsn;
-  wait_until([&] {
-    return get_replica(1).get_status().last_lsn > last_lsn &&
-           get_replica(2).get_status().last_lsn > last_lsn;
-  });
-  const TransactionResult result = execute(Minitransaction().read(0, 0, 8), {.timeout = 20ms});
-  world_.get_network().set_message_editor({});
-  EXPECT_KNOWN_BUG("KB7(e)", EXPECT_FALSE(result.committed));
+  for (size_t index = 0; index < 3; ++index) {
+    get_replica(index).disk.get_options().sync_latency = {5ms, 5ms};
+  }
+  const SessionId session_id = coordinator_->create_session({});
+  constexpr size_t kReadCount = 500;
+  size_t attempt_count = 0;
+  for (size_t index = 0; index < kReadCount; ++index) {
+    coordinator_->execute(session_id, Minitransaction().add(0, 64 + 8 * index, 1), {},
+                          [](const TransactionResult&) {});
+    const TransactionResult result = execute_read();
+    ASSERT_TRUE(result.committed);
+    attempt_count += result.attempt_count;
+  }
+  RecordProperty("attempt_count", static_cast<int>(attempt_count));
+  EXPECT_LT(attempt_count, kReadCount * 11 / 10);
 }
 
 TEST_F(BallotCheckTest, IndirectReadNeedsNoStepOfAFollower) {

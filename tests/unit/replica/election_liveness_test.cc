@@ -289,6 +289,73 @@ INSTANTIATE_TEST_SUITE_P(, FailbackCrashTest,
                          testing::Values(std::pair(1, 0), std::pair(3, 0), std::pair(3, 1),
                                          std::pair(5, 1), std::pair(5, 2)));
 
+// Stands in for etcd, which every manager reaches.
+class SharedStateStore final : public StateStore {
+ public:
+  SharedStateStore(Scheduler& scheduler, StoredState& state) : state_(state), timer_(scheduler) {}
+
+  void load(LoadCallback callback) override {
+    timer_.start_after(1ms, [this, callback = std::move(callback)]() mutable { callback(state_); });
+  }
+  void load_version(VersionCallback callback) override {
+    load([callback = std::move(callback)](const StatusOr<StoredState>& state) mutable {
+      callback(state->version);
+    });
+  }
+  void compare_and_swap(uint64_t expected_version, StateValues changes,
+                        VersionCallback callback) override {
+    timer_.start_after(1ms, [=, this, callback = std::move(callback)]() mutable {
+      if (state_.version != expected_version) {
+        return callback(Status(StatusCode::kFailedPrecondition, "the version differs"));
+      }
+      for (const auto& [key, value] : changes) state_.values[key] = value;
+      callback(++state_.version);
+    });
+  }
+
+ private:
+  StoredState& state_;
+  Timer timer_;
+};
+
+// Each manager reaches one node, and node 1 then loses its primary.
+TEST_F(ElectionLivenessTest, NodeThatReachesOnlyAStandbyOnEtcdFailsOver) {
+  config_.etcd_endpoints = {"http://etcd:2379"};
+  start_cluster(3, 2);
+  get_manager().kill();
+  StoredState state;
+  const auto start_manager = [&](TestMachine& machine) {
+    machine.process = std::make_unique<SimulatedProcess>(world_, machine.address);
+    machine.store = std::make_unique<SharedStateStore>(*machine.process, state);
+    machine.manager = std::make_unique<Manager>(config_, machine.address, 1, *machine.process,
+                                                *machine.process, *machine.store, manager_options_);
+    ASSERT_TRUE(machine.manager->start([](const Status&) {}).ok());
+  };
+  TestMachine& standby = add_machine("manager1:1", std::nullopt);
+  config_.managers.push_back({standby.address});
+  start_manager(get_manager());
+  wait_until([&] { return get_manager().manager->is_leader(); });
+  start_manager(standby);
+  wait_until_healthy();
+  world_.run_for(15s);
+  ASSERT_TRUE(get_manager().manager->is_leader());
+  for (size_t index = 0; index < 3; ++index) {
+    world_.get_network().partition_hosts(get_replica(index, 0).address, standby.address);
+    world_.get_network().partition_hosts(get_replica(index, 1).address, get_manager().address);
+  }
+  world_.get_network().partition_hosts(standby.address, get_manager().address);
+  ASSERT_TRUE(get_replica(0, 1).get_status().is_serving);
+  get_replica(0, 1).kill();
+  const auto has_failed_over = [&] {
+    return get_replica(1, 1).get_status().is_serving || get_replica(2, 1).get_status().is_serving;
+  };
+  const bool has_primary = world_.run_until(has_failed_over, 60s);
+  EXPECT_KNOWN_BUG("ETCD4", EXPECT_TRUE(has_primary));
+  get_manager().kill();
+  wait_until(has_failed_over);
+  standby.kill();
+}
+
 TEST_F(ElectionLivenessTest, NodeServesIfMostManagersCrashAtAFailback) {
   start_cluster(3, 1, /*manager_count=*/3);
   restart_first_replica();

@@ -1,5 +1,4 @@
 // Restarts of a node of three replicas while one has been absent for 10 s.
-#include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -80,7 +79,7 @@ TEST_F(ExclusionTest, ReplicaServesAgainAfterAStartWithoutItsDisk) {
   world_.run_for(10s);
   restart_on_snapshot(get_replica(1), current_disk);
   const TransactionResult result = execute(Minitransaction().add(0, 0, 1), {.timeout = 20s});
-  EXPECT_KNOWN_BUG("QZ2", EXPECT_TRUE(result.committed));
+  EXPECT_TRUE(result.committed);
 }
 
 // A revert of the managers and of one replica would look the same.

@@ -4,6 +4,8 @@
 #include <map>
 
 #include "config/address.h"
+#include "links/routed_network.h"
+#include "protocol/channel.h"
 #include "storage/directory_inspection.h"
 #include "storage/journal_link.h"
 #include "unit/replica/salvage_helper.h"
@@ -305,6 +307,34 @@ SAFETY_RULE_TEST_F(JournalClusterTest, DeposedPrimaryGetsNoReceipt, SafetyRule::
   get_primary().kill();
   network.heal_partitions();
   EXPECT_GE(read_counter(), expected_counter_);
+}
+
+TEST_F(JournalClusterTest, QuorumCheckSeesTheBatchesThatOnlyTheProxyHas) {
+  struct : QuorumCheckHandler {
+    void handle_confirmation(uint64_t /*sequence*/, LogEnd end) override { log_end = end; }
+    void handle_check_failure() override { ADD_FAILURE(); }
+    std::optional<LogEnd> log_end;
+  } recorder;
+  start_journaled_cluster();
+  VoterSet voters;
+  world_.get_network().set_message_editor([&](const MessageEvent& event) {
+    if (event.destination_host == "client" && get_message_type(event.data) == VoterSet::kType) {
+      EXPECT_TRUE(decode_into(Channel::get_body(event.data), voters));
+    }
+    return std::vector{Bytes(event.data)};
+  });
+  read_counter();
+  world_.get_network().set_message_editor({});
+  commit_through_journal();
+  SimulatedProcess process(world_, get_address_host(get_primary().address) + ":2");
+  const std::unique_ptr<Network> network = create_network(process);
+  world_.run_for(10ms);
+  const auto connection = network->connect(get_follower().address, get_idle_handler());
+  const auto check = connection->open_quorum_check(voters.quorum, recorder);
+  ASSERT_NE(check, nullptr);
+  wait_until([&] { return recorder.log_end.has_value(); });
+  EXPECT_GT(recorder.log_end->lsn, get_follower().get_status().last_lsn);
+  EXPECT_GE(recorder.log_end->lsn, get_primary().get_status().persisted_lsn);
 }
 
 // The proxy has not seen the close, and the follower may have restarted on a copy of its directory.

@@ -1,5 +1,4 @@
 // What the outage of one node may cost the log, and the clients of other nodes.
-#include "unit/known_bugs.h"
 #include "unit/replica/test_cluster.h"
 
 namespace minitx {
@@ -41,7 +40,22 @@ TEST_F(OutageBoundsTest, GracefulStopOfAllReplicasLeavesTheBytesOfOtherNodesRead
   ASSERT_TRUE(result.committed && !result.durable);
   stop_gracefully({&get_replica(2), &get_replica(1), &get_replica(0)});
   const TransactionResult read = execute(Minitransaction().read(1, 0, 8), {.timeout = 10s});
-  EXPECT_KNOWN_BUG("KZ5", EXPECT_TRUE(read.committed));
+  EXPECT_TRUE(read.committed);
+}
+
+TEST_F(OutageBoundsTest, GracefulStopOfTheFollowersLeavesTheBytesOfOtherNodesReadable) {
+  start_cluster(3, 2);
+  const Minitransaction update = Minitransaction().add(0, 0, 1).add(1, 0, 1);
+  ASSERT_TRUE(execute(update).committed);
+  for (size_t index = 0; index < 3; ++index) {
+    const Duration latency = index == 0 ? 40ms : 20ms;
+    get_replica(index).disk.get_options().sync_latency = {latency, latency};
+  }
+  const TransactionResult result = execute(update, {Acknowledgment::kEarly});
+  ASSERT_TRUE(result.committed && !result.durable);
+  EXPECT_LT(stop_gracefully({&get_replica(2), &get_replica(1)}),
+            replica_options_.disk_stall_timeout);
+  EXPECT_EQ(read_counter(1), 2);
 }
 
 class SecondClientTest : public TestCluster {

@@ -214,6 +214,18 @@ TEST_F(SingleConfigurationTest, UndecidedReplacementIsWithdrawnIfTheOldReplicaRu
   EXPECT_EQ(read_counter(), 2);
 }
 
+TEST_F(SingleConfigurationTest, OldReplicaCountsAgainAfterItsSuccessorHasRegistered) {
+  start_cluster(3);
+  increment_counter();
+  get_replica(1).disk.set_stalled(true);
+  EXPECT_THAT(replace_last_replica().message(), testing::HasSubstr("too few replicas have"));
+  const TestMachine& spare = start_spare_replica();
+  wait_until([&] { return get_node_status().replicas[2].role == ReplicaRole::kRecovering; });
+  wait_until([&] { return get_node_status().config.replicas[2].address != spare.address; });
+  config_.nodes[0].replicas[2].address = get_replica(2).address;
+  EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1), {.timeout = 20s}).committed);
+}
+
 // Replica 1 of two is replaced, and the disks of replica 0 and of the manager are lost.
 class ReplacedReplicaTest : public SingleConfigurationTest {
  protected:
@@ -571,6 +583,35 @@ class RebuiltManagerHostTest : public SingleConfigurationTest {
     return machine;
   }
 
+  // Restarts replica 1 on `disk`. It and replica 0 then reach only each other and the former
+  // manager.
+  void return_to_former_manager(const SimulatedDisk::Snapshot& disk, const TestMachine& manager) {
+    get_replica(1).lose_power();
+    world_.get_network().heal_partitions();
+    partition_machines({&get_replica(0), &get_replica(1), &get_manager()},
+                       {&get_replica(2), &manager});
+    for (const size_t index : {0, 1}) names_[get_replica(index).address] = {};
+    get_replica(1).disk.set_stalled(false);
+    get_replica(1).disk.restore_snapshot(disk);
+    start_machine(get_replica(1));
+  }
+
+  // Node 0 moves to a new manager, and then loses its primary, which keeps running.
+  TestMachine& lose_primary_under_new_manager(absl::FunctionRef<void()> before_loss) {
+    start_cluster(3, 2);
+    increment_counter();
+    const Machines replicas = {&get_replica(0), &get_replica(1), &get_replica(2)};
+    partition_machines({&get_manager()}, replicas);
+    for (const TestMachine* replica : replicas)
+      names_[replica->address].manager = kRebuiltNames.manager;
+    TestMachine& manager = start_successor(get_manager(), kRebuiltNames.manager, {});
+    names_[manager.address].replica = Names().replica;
+    world_.run_for(15s);
+    before_loss();
+    partition_machines({&get_replica(0)}, {&get_replica(1), &get_replica(2), &manager});
+    return manager;
+  }
+
   // Afterwards replica 1 and the new machine serve, and replica 0 reaches only the former machine.
   void split_after_rebuild(bool copies_directory) {
     start_cluster(3, 2);
@@ -609,7 +650,51 @@ SAFETY_RULE_TEST_F(RebuiltManagerHostTest, FormerDirectoryGivesNoSecondMajority,
 
 TEST_F(RebuiltManagerHostTest, CopiedDirectoryGivesNoSecondMajority) {
   split_after_rebuild(/*copies_directory=*/true);
-  const bool has_second_majority = becomes_voter(get_replica(2));
+  EXPECT_FALSE(becomes_voter(get_replica(2)));
+}
+
+// To replica 0 and its manager, this is a restart of replica 2 while replica 1 is absent.
+TEST_F(RebuiltManagerHostTest, CopyThatOneSideNeverSeesGivesNoSecondMajority) {
+  SimulatedDisk::Snapshot disk;
+  const TestMachine& manager =
+      lose_primary_under_new_manager([&] { disk = get_replica(2).disk.take_snapshot(); });
+  wait_until([&] {
+    return get_replica(1).get_status().is_serving || get_replica(2).get_status().is_serving;
+  });
+  const TestMachine& copy = start_successor(get_replica(2), kRebuiltNames.replica, disk);
+  world_.get_network().heal_partitions();
+  partition_machines({&get_replica(0), &get_manager(), &copy},
+                     {&get_replica(1), &get_replica(2), &manager});
+  names_[copy.address] = names_[get_replica(0).address] = {.replica = kRebuiltNames.replica};
+  const bool has_second_majority = becomes_voter(copy);
+  EXPECT_KNOWN_BUG("QY2", EXPECT_FALSE(has_second_majority));
+}
+
+TEST_F(RebuiltManagerHostTest, ElectionNeedsNoPromiseThatACrashCanLose) {
+  SimulatedDisk::Snapshot disk;
+  const TestMachine& manager = lose_primary_under_new_manager([&] {
+    disk = get_replica(1).disk.take_snapshot();
+    get_replica(1).disk.set_stalled(true);
+  });
+  const auto is_elected = [&] { return get_replica(2).get_status().role == ReplicaRole::kPrimary; };
+  world_.run_until(is_elected, 10s);
+  ASSERT_GT(get_replica(1).get_status().ballot, get_replica(0).get_status().ballot);
+  return_to_former_manager(disk, manager);
+  replace_client();
+  increment_counter();
+  // Its log lacks that update, and would replace the others.
+  EXPECT_FALSE(is_elected());
+}
+
+TEST_F(RebuiltManagerHostTest, RevertedPromiseGivesNoSecondMajority) {
+  SimulatedDisk::Snapshot disk;
+  const TestMachine& manager =
+      lose_primary_under_new_manager([&] { disk = get_replica(1).disk.take_snapshot(); });
+  wait_until([&] {
+    return get_replica(1).get_status().is_serving || get_replica(2).get_status().is_serving;
+  });
+  return_to_former_manager(disk, manager);
+  const bool has_second_majority = becomes_voter(get_replica(1));
   EXPECT_KNOWN_BUG("QY2", EXPECT_FALSE(has_second_majority));
 }
 
@@ -619,16 +704,34 @@ TEST_F(SingleConfigurationTest, ReplicaKeepsTheGenerationsOfTheDirectories) {
   const auto read_generations = [&](size_t index) {
     return read_membership_record(*get_replica(index).mount, config_.cluster_id)->generations;
   };
-  const uint64_t first_generation = read_generations(2).own;
-  get_replica(2).kill();
-  start_machine(get_replica(2));
-  ASSERT_TRUE(becomes_voter(get_replica(2)));
-  EXPECT_EQ(read_generations(2).own, first_generation);
-  restart_on_snapshot(get_replica(2), {});
-  ASSERT_TRUE(becomes_voter(get_replica(2)));
-  EXPECT_GT(read_generations(2).own, first_generation);
-  for (const size_t index : {0, 1}) {
-    EXPECT_EQ(read_generations(index).get_highest(2), read_generations(2).own);
+  for (const bool keeps_directory : {true, false, true}) {
+    const uint64_t old_generation = read_generations(2).own;
+    get_replica(2).kill();
+    restart_on_snapshot(get_replica(2), keeps_directory ? get_replica(2).disk.take_snapshot()
+                                                        : SimulatedDisk::Snapshot());
+    ASSERT_TRUE(becomes_voter(get_replica(2)));
+    world_.run_for(5s);
+    EXPECT_EQ(read_generations(2).own >> kGenerationRandomBitCount,
+              (old_generation >> kGenerationRandomBitCount) + 1);
+    for (const size_t index : {0, 1}) {
+      EXPECT_EQ(read_generations(index).get_highest(2), read_generations(2).own);
+    }
+  }
+}
+
+// The crash can fall between any two steps of the advance of the directory's generation.
+TEST_F(SingleConfigurationTest, CrashAfterARestartNeedsNoThirdReplica) {
+  start_cluster(ManagerProof::kSecondNode);
+  increment_counter();
+  for (Duration delay = 1ms; delay < 100ms; delay = delay * 5 / 4) {
+    get_replica(2).kill();
+    start_machine(get_replica(2));
+    world_.run_for(delay);
+    for (const size_t index : {1, 2}) get_replica(index).lose_power();
+    start_machine(get_replica(2));
+    ASSERT_TRUE(becomes_voter(get_replica(2))) << "delay_us=" << delay / 1us;
+    start_machine(get_replica(1));
+    wait_until_healthy();
   }
 }
 

@@ -41,11 +41,12 @@ void report_voter_set(InboundConnection& connection, const ReplicatedLog& log) {
 }
 
 ReplyCondition get_success_condition(const Request& request, PrimaryContext& context) {
-  return {
-      .await_persistence = request.prepare.await_persistence,
-      .await_confirmation = !request.prepare.is_update && !accept_client_check(request, context),
-      .await_submission = !request.is_durable(),
-      .timing = get_reply_timing(request, context.statistics)};
+  const bool is_client_checked = accept_client_check(request, context);
+  return {.await_persistence = request.prepare.await_persistence,
+          .await_confirmation = !request.prepare.is_update && !is_client_checked,
+          .needs_client_check = is_client_checked,
+          .await_submission = !request.is_durable(),
+          .timing = get_reply_timing(request, context.statistics)};
 }
 
 }  // namespace
@@ -377,9 +378,11 @@ void Executor::reply_failure(Request& request, const Evaluation& evaluation) {
   if (failed_item.kind != ItemKind::kCompare) cancel_reservation(request);
   // The other participants hold their locks until the client has this reply.
   const bool is_urgent = request.is_distributed();
+  const bool is_client_checked = accept_client_check(request, context_);
   replies_.send_reply(request.token, std::move(reply),
                       {.await_persistence = prepare.await_persistence && !is_urgent,
-                       .await_confirmation = !accept_client_check(request, context_),
+                       .await_confirmation = !is_client_checked,
+                       .needs_client_check = is_client_checked,
                        .await_submission = !request.is_durable(),
                        .timing = get_reply_timing(request, context_.statistics)});
   ++context_.statistics.failed_compare_count;

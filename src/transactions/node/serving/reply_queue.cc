@@ -111,6 +111,7 @@ void ReplyQueue::submit_reply(std::unique_ptr<PendingReply> pending,
   pending->read_ticket = condition.await_confirmation ? context_.log.register_read() : 0;
   pending->timing = condition.timing;
   pending->awaits_submission = condition.await_submission;
+  pending->needs_client_check = condition.needs_client_check;
   pending->packed_data.clear();
   const Lsn required_lsn =
       std::max(condition.persisted_lsn, condition.await_persistence ? pending->local_lsn : 0);
@@ -189,6 +190,9 @@ void ReplyQueue::transmit_reply(InboundConnection& connection, PendingReply& pen
                                 DataParts data_parts) {
   Reply& reply = pending.reply ? prune_reply(*pending.reply) : expand_plain_reply(pending);
   add_persisted_lsn(connection, reply);
+  reply.needs_client_check = pending.needs_client_check;
+  reply.batch_digests.clear();
+  if (reply.needs_client_check) context_.log.append_batch_digests(reply.batch_digests);
   // A client knows its own id, which is random and so the longest field.
   if (connection.is_client() && reply.attempt_id.client_id == connection.get_client_id()) {
     reply.attempt_id.client_id = 0;

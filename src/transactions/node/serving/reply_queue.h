@@ -27,6 +27,7 @@ struct ReplyTiming {
 struct ReplyCondition {
   bool await_persistence = false;   // Waits for the local point.
   bool await_confirmation = false;  // For replies that show bytes without a new record (S13).
+  bool needs_client_check = false;  // See Reply.
   bool await_submission = false;    // For replies that can become part of an early result.
   Lsn persisted_lsn = 0;            // Any other record that must be persisted.
   ReplyTiming timing;
@@ -80,6 +81,7 @@ class ReplyQueue {
     AttemptId attempt_id;
     Verdict verdict = Verdict::kCommitted;
     bool awaits_submission = false;
+    bool needs_client_check = false;
     Lsn local_lsn = 0;  // The LSN of its point on this node, or 0.
     // If this is null, the reply is plain, and has the remaining fields.
     std::unique_ptr<Reply> reply;

@@ -1,0 +1,13 @@
+# KW4, KW5: an idle or an added node proved a replaced manager current
+
+**Found by** an independent model-run test of the fixes of [OY3](OY3.md) and [KZ1](KZ1.md), on real processes.
+
+**How it showed.** Two hosts moved the manager and committed an update. KW4: one lost its disk, the other was reverted, and the old manager restarted the node without that update. KW5: both lost their disks, the operator added a node, and `resume` then accepted the stale survivor.
+
+**Cause.** Half of the copies of any node proved that no move had happened. KW4: a move adds no record, so the reverted copy of an idle node passed. KW5: the new node had never been asked to approve a move.
+
+**Fix.** No copy counts on a host with a reverted copy of any node, in the manager and in a salvage. No node is planned or added while the proof is missing.
+
+**Cost.** Without etcd, one current copy beside two reverted ones now waits unless another node has half of its copies on other hosts. A revert that no copy on its host shows is [undetectable](KB7.md).
+
+**Test.** `test_reverted_copy_of_an_idle_node_proves_no_manager_current` and `test_resume_from_a_stale_survivor_serves_no_old_bytes`.
