@@ -11,3 +11,4 @@
 **Cost.** Without etcd, one current copy beside two reverted ones now waits unless another node has half of its copies on other hosts. A revert that no copy on its host shows is [undetectable](KB7.md).
 
 **Test.** `test_reverted_copy_of_an_idle_node_proves_no_manager_current` and `test_resume_from_a_stale_survivor_serves_no_old_bytes`.
+The second node of `test_old_majority_waits_for_the_current_replica` shares the reverted host, so that case now expects the wait, and a salvage that keeps every update.

@@ -312,16 +312,12 @@ def test_old_majority_waits_for_the_current_replica(start_cluster, allocate_clus
     for arguments in [("--manager", 0), ("--replica", 0), ("--replica", 1)]:
         start_processes(cluster, *arguments)
     assert cluster.run("read", 0, 0, 8, "--timeout", "1s", check=False).returncode == 1
-    if node_count == 2:
-        cluster.start()
-    else:
-        # Only a second node shows that the reverted replicas have not moved the manager.
-        start_processes(cluster)
-        expect_waiting_node(cluster)
-        target = allocate_cluster()
-        salvage_cluster(cluster, target)
-        cluster = target
-    assert read_counter_as_new_client(cluster, 0) == 1 + WRITE_COUNT
+    # Only a node on other hosts could show that the reverted replicas have not moved the manager.
+    start_processes(cluster)
+    expect_waiting_node(cluster)
+    target = allocate_cluster()
+    salvage_cluster(cluster, target)
+    assert read_counter_as_new_client(target, 0) == 1 + WRITE_COUNT
 
 
 def test_peer_exposes_old_disks_to_a_manager_without_state(cluster):

@@ -185,12 +185,21 @@ void add_majority_records(NodeId node_id, MergedEvidence& merged) {
 
 // The move of a manager without etcd needs only a majority of each node, which stores the new list.
 bool is_manager_list_current(const MergedEvidence& merged) {
-  return std::ranges::any_of(merged.nodes, [](const NodeEvidence& node) {
-    const size_t count = std::ranges::count_if(node.sources, [&](const SourceSummary* source) {
+  // A reverted disk may have lost the move, also from the copy of an idle node, whose log passes.
+  std::set<std::string> reverted_hosts;
+  for (const NodeEvidence& node : merged.nodes) {
+    for (const SourceSummary* source : node.sources) {
       const std::optional<size_t> index = node.find_replica_index(*source);
       const Lsn last_lsn = source->copy.get_last_lsn();
-      // A reverted disk may have lost the move.
-      return index && last_lsn != 0 && last_lsn >= node.watermark_lsns[*index];
+      if (index && last_lsn != 0 && last_lsn < node.watermark_lsns[*index]) {
+        reverted_hosts.insert(get_address_host(source->address));
+      }
+    }
+  }
+  return std::ranges::any_of(merged.nodes, [&](const NodeEvidence& node) {
+    const size_t count = std::ranges::count_if(node.sources, [&](const SourceSummary* source) {
+      return node.find_replica_index(*source) && source->copy.get_last_lsn() != 0 &&
+             !reverted_hosts.contains(get_address_host(source->address));
     });
     return node.unknown_addresses.empty() &&
            intersects_every_majority(count, node.config.replicas.size());
