@@ -11,7 +11,7 @@ With `EIO`, SQLite called the database malformed. Letting such a lookup wait wit
 
 The first fix omitted `EINTR`, which any signal causes after 5 s outside the mount's PID namespace (MZ8).
 
-**Later.** [KW1 and KW2](KW1-KW2.md) extended the rule to the process, to the thread's other updates, and to the `FUSE_GETATTR` of a file.
+**Later.** [KW1, KW2 and KW6](KW1-KW2-KW6.md) extended the rule to the process, to the thread's other updates, and to the `FUSE_GETATTR` of a file.
 A lookup gives `ESTALE` only while a directory of its path is being moved, which hides SQLite's journal on a local file system too.
 
 **Cost.** The rule hits any program that holds such a lock. Outside the mount's PID namespace, all callers count as one thread.

@@ -638,9 +638,10 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [FZ9](FZ9.md) | an outage longer than `--timeout` made SQLite skip a hot journal |
 | [MZ9, MZ10](MZ9-MZ10.md) | a write undid the size of a racing truncation (*open* for two truncations), and a lease delayed its mount's stop |
 | [MZ11](MZ11.md) | an expired mount gives old bytes through mappings and `sendfile` (*open*) |
-| [KW1, KW2](KW1-KW2.md) | after a failed `stat`, SQLite skipped a journal in a second thread, or removed it |
+| [KW1, KW2, KW6](KW1-KW2-KW6.md) | after a failed `stat`, SQLite skipped a journal in a second thread, or removed it |
 | [FW1](FW1.md) | `mkdir` of a moved directory's name gave `ESTALE` beside other updates (*open* for a directory in use) |
 | [FW2](FW2.md) | `setxattr` after another mount's `chmod` stalled, and the open file could not be reopened |
+| [FW3](FW3.md) | a close of an external file succeeded while an expiry was freeing that file |
 | [DEEP1](DEEP1.md) | an open directory gave `ESTALE` after a move to a path of more than 4,096 bytes |
 | [FY1](FY1.md) | beside a truncation on the same mount, a copy had the old length and only zeros |
 | [FY2](FY2.md) | a failed asynchronous write undid another mount's `fallocate` |

@@ -3,11 +3,13 @@
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from local_cluster import wait_until
 from mounts import (
     assert_io_error, make_directory_on_node, mount_file_system, open_descriptor, pause_process,
     requires_fuse,
@@ -75,3 +77,29 @@ def test_a_failed_lookup_of_a_super_journal_destroys_no_journal(cluster, root):
         executor.submit((root / "other").write_bytes, b"data").result()
         fcntl.lockf(database, fcntl.LOCK_UN)
         journal_path.unlink()
+
+
+@pytest.mark.parametrize("options", [[], ["--cache-timeout", "1000s"]], ids=["default", "cache"])
+def test_a_failed_lookup_fails_the_reads_of_cached_pages(cluster, tmp_path, options):
+    root = tmp_path / "mount"
+    with mount_file_system(cluster, root, "--timeout", "5s", "--shared-mappings", *options):
+        directory = make_directory_on_node(root / "directory", 1)
+        (root / "database").write_bytes(b"pages")
+        with contextlib.ExitStack() as stack:
+
+            def open_cached_descriptor():
+                """The release of the writer is asynchronous. A direct descriptor gives ENODEV."""
+                stack.close()
+                descriptors.append(stack.enter_context(open_descriptor(root / "database")))
+                return get_error_number(mmap.mmap, descriptors[-1], 0, prot=mmap.PROT_READ) == 0
+
+            descriptors = []
+            wait_until(open_cached_descriptor, "a cached descriptor")
+            database = descriptors[-1]
+            fcntl.lockf(database, *SHARED_LOCK)
+            assert os.pread(database, 5, 0) == b"pages"
+            fail_lookup(cluster, directory)
+            (root / "database").stat()
+            assert get_error_number(os.pread, database, 5, 0) == errno.ENOLCK
+            fcntl.lockf(database, fcntl.LOCK_UN)
+            assert os.pread(database, 5, 0) == b"pages"

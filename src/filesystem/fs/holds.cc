@@ -90,9 +90,9 @@ Task<Hold> hold_unreferenced_inode(Transaction& transaction, InodeId id) {
 
 // If this fails, the hold is abandoned and a later repair releases it.
 Task<> release_hold(Volume& volume, Hold hold, std::optional<Deadline> deadline = std::nullopt,
-                    bool* has_existed = nullptr) {
+                    uint64_t* found_generation = nullptr) {
   const Result<> released =
-      co_await release_reference(volume, hold.stored, deadline, has_existed).capture();
+      co_await release_reference(volume, hold.stored, deadline, found_generation).capture();
   if (released.ok()) co_return kDone;
   request_repair(volume);
   co_return released.error();
@@ -130,7 +130,7 @@ Task<bool> drop_surplus_hold(Volume& volume, InodeUse& use, StateKind kind, Dead
 
 // Like update_holds. If it adds a hold and `open` is not null, it also checks that open.
 Task<> update_holds_for_open(Volume& volume, uint64_t generation, CheckedOpen* open,
-                             Deadline deadline, bool* has_released_hold = nullptr) {
+                             Deadline deadline, uint64_t* found_generation = nullptr) {
   ClientState& state = volume.state;
   const KeyedMutex::Guard guard = co_await state.hold_mutex.acquire(generation);
   if (!state.inode_uses.contains(generation)) co_return kDone;
@@ -151,8 +151,7 @@ Task<> update_holds_for_open(Volume& volume, uint64_t generation, CheckedOpen* o
       if (!has_fewer_holds && use.needs_hold()) break;
       continue;
     }
-    Task<> release =
-        release_hold(volume, std::move(use.holds.front()), deadline, has_released_hold);
+    Task<> release = release_hold(volume, std::move(use.holds.front()), deadline, found_generation);
     use.holds.erase(use.holds.begin());
     const Result<> released = co_await release.capture();
     if (!released.ok() && !use.needs_hold()) error = released.error();
@@ -163,10 +162,11 @@ Task<> update_holds_for_open(Volume& volume, uint64_t generation, CheckedOpen* o
   co_return kDone;
 }
 
-// Decrements one of the counts of an InodeUse. Sets `has_released_hold`, unless that is null, if
-// the inode then needs no hold and one was still stored.
+// Decrements one of the counts of an InodeUse. If the inode then needs no hold, see
+// release_reference for `found_generation`.
 Task<> end_use(Volume& volume, InodeId inode, uint64_t InodeUse::*count,
-               std::optional<Deadline> deadline = std::nullopt, bool* has_released_hold = nullptr) {
+               std::optional<Deadline> deadline = std::nullopt,
+               uint64_t* found_generation = nullptr) {
   const auto use = volume.state.inode_uses.find(inode.generation);
   if (use == volume.state.inode_uses.end() || use->second.*count == 0) {
     co_return make_errno(EINVAL, "inode is not {}: number={}",
@@ -174,9 +174,9 @@ Task<> end_use(Volume& volume, InodeId inode, uint64_t InodeUse::*count,
   }
   if (--(use->second.*count) > 0) co_return kDone;
   if (!deadline) deadline = volume.channel.make_deadline();
-  const Result<> updated = co_await update_holds_for_open(volume, inode.generation, nullptr,
-                                                          *deadline, has_released_hold)
-                               .capture();
+  const Result<> updated =
+      co_await update_holds_for_open(volume, inode.generation, nullptr, *deadline, found_generation)
+          .capture();
   if (updated.ok()) co_return kDone;
   // A hold that could not be replaced by a plain one would keep causing ETXTBSY.
   if (count == &InodeUse::execution_count || count == &InodeUse::writer_count)
@@ -272,14 +272,15 @@ Task<> end_external_open(Volume& volume, InodeId inode) {
     return read_attributes(transaction, inode);
   };
   const auto use = volume.state.inode_uses.find(inode.generation);
-  // The hold that the last close releases proves that the inode has existed until then. Any other
-  // close reads the inode while its own open still counts.
+  // The last close learns the generation from the release of its hold. The hold itself proves
+  // nothing, because it stays while another client frees the file. Any other close reads the inode
+  // while its own open still counts.
   const bool is_nested = use != volume.state.inode_uses.end() && use->second.open_count > 1;
   Result<Attributes> attributes = Attributes();
   if (is_nested) attributes = co_await run_transaction(volume, stage, deadline).capture();
-  bool has_released_hold = false;
-  co_await end_use(volume, inode, &InodeUse::open_count, deadline, &has_released_hold);
-  if (!is_nested && !has_released_hold) co_await run_transaction(volume, stage);
+  uint64_t found_generation = 0;
+  co_await end_use(volume, inode, &InodeUse::open_count, deadline, &found_generation);
+  if (!is_nested && found_generation != inode.generation) co_await run_transaction(volume, stage);
   if (!attributes.ok()) co_return attributes.error();
   co_return kDone;
 }

@@ -71,15 +71,17 @@ Task<> remove_locks(Transaction& transaction, const Reference& owner, InodeId id
   co_return co_await store_locks(transaction, id, inode, locks, std::move(kept), added);
 }
 
-// Returns whether the reference is gone. See release_reference for `has_existed`.
+// Returns whether the reference is gone. See release_reference for `found_generation`.
 Task<bool> remove_reference(Transaction& transaction, const StoredReference& stored,
-                            bool* has_existed = nullptr) {
+                            uint64_t* found_generation = nullptr) {
   transaction.omit_fence();
   bool is_removed = true;
+  uint64_t generation = 0;
   const Reference current = co_await load_reference(transaction, stored.address);
   if (current.has_same_owner(stored.reference)) {
     const Inode inode = co_await load_referenced_inode(transaction, stored);
     const InodeId id = make_inode_id(current.inode, inode.generation);
+    generation = id.generation;
     if (current.is_lock()) {
       co_await remove_locks(transaction, current, id, inode);
     } else {
@@ -88,7 +90,7 @@ Task<bool> remove_reference(Transaction& transaction, const StoredReference& sto
     }
   }
   co_await transaction.commit();
-  if (has_existed != nullptr && current.has_same_owner(stored.reference)) *has_existed = true;
+  if (found_generation != nullptr && *found_generation == 0) *found_generation = generation;
   co_return is_removed;
 }
 
@@ -314,9 +316,9 @@ Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode) 
 }
 
 Task<> release_reference(Volume& volume, StoredReference stored, std::optional<Deadline> deadline,
-                         bool* has_existed) {
+                         uint64_t* found_generation) {
   const auto stage = [=](Transaction& transaction) {
-    return remove_reference(transaction, stored, has_existed);
+    return remove_reference(transaction, stored, found_generation);
   };
   return run_until_complete(volume, stage, deadline);
 }

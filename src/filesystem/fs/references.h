@@ -42,10 +42,11 @@ Task<> store_locks(Transaction& transaction, InodeId id, const Inode& inode,
 Task<bool> free_inode(Transaction& transaction, InodeId id, const Inode& inode);
 
 // Removes a hold, or all locks of one owner, unless that has happened. Frees the inode if it has no
-// name and no other reference. Sets `has_existed`, unless that is null, if it finds the reference.
+// name and no other reference. If it finds the reference, and `found_generation` points to 0, it
+// stores the InodeId::generation that the inode had before this call.
 Task<> release_reference(Volume& volume, StoredReference stored,
                          std::optional<Deadline> deadline = std::nullopt,
-                         bool* has_existed = nullptr);
+                         uint64_t* found_generation = nullptr);
 // Like release_reference, but durable, and only while `replacement`, another hold on the inode,
 // exists. Returns false if it does not, for example after a rollback.
 Task<bool> release_replaced_hold(Volume& volume, StoredReference hold, StoredReference replacement,

@@ -436,7 +436,7 @@ AttributesReply KernelCache::make_attributes_reply(Node& node,
                                                    const fs::Attributes& attributes) const {
   if (attributes.update_count != node.inode->attributes.update_count) return {attributes};
   // The request for a directory's attributes is the only one that precedes a use of "..".
-  if (node.is_directory()) return {attributes};
+  if (node.is_directory() || node.is_uncacheable) return {attributes};
   if (context_.options.cache_timeout > Duration::zero() && node.lookup_count > 0) {
     node.kernel.has_unexpired_attributes = true;
     node.inode->cache_deadline =

@@ -73,6 +73,11 @@ void LockService::record_failed_walk(const Caller& caller) {
       continue;
     holder->failed_thread_ids.insert(caller.thread_id);
     failed_holders_.insert(holder);
+    for (const NodePointer& node : context_.nodes.list_open_nodes(holder->inode)) {
+      node->is_uncacheable = true;
+      if (std::exchange(node->kernel.has_unexpired_attributes, false))
+        context_.kernel.expire_attributes(node->id);
+    }
   }
 }
 

@@ -94,6 +94,8 @@ struct Node {
   HandleId creating_handle_id = 0;
   // The name under which a lookup without a thread id has last returned this shared node.
   std::optional<Name> anonymous_name;
+  // The kernel may not cache the attributes, so that each read sends a request.
+  bool is_uncacheable = false;
   // The inode is freed, so another one can have its inode number.
   bool is_freed = false;
   // The kernel's inode could not be corrected, so the next lookup of `name` returns a new node.

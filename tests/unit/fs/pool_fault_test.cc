@@ -3,6 +3,7 @@
 
 #include "fs/inodes.h"
 #include "fs/pool_format.h"
+#include "fs/references.h"
 #include "minitx/fs/parallel.h"
 #include "pool_fixture.h"
 #include "unit/known_bugs.h"
@@ -335,6 +336,27 @@ TEST_F(PoolFaultTest, EachCloseReportsThatAnExpiryHasFreedTheFile) {
   EXPECT_EQ(get_errno(reader->close_inode(file_)), ESTALE);
   EXPECT_EQ(get_errno(reader->close_inode(file_)), ESTALE);
   EXPECT_EQ(get_errno(reader->close_inode(file_)), EINVAL);
+}
+
+TEST_F(PoolFaultTest, ACloseReportsThatAnExpiryHasFreedAPartOfTheFile) {
+  constexpr uint64_t kExtentCount = 1000;
+  const InodeId intact_file = create_external_file("intact", pool_);
+  Process& reader = start_process();
+  for (const InodeId file : {file_, intact_file}) {
+    write_fragments(file, kExtentCount);
+    run_task(reader->open_inode(file));
+  }
+  run_task(fs_->unlink(root_, "intact"));
+  EXPECT_EQ(get_errno(reader->close_inode(intact_file)), 0);
+  run_task(fs_->unlink(root_, "file"));
+  // The sweeper frees the file through the hold of an expired client, and dies after one step.
+  const StoredReference hold =
+      reader->get_volume().state.inode_uses.at(file_.generation).holds[0].stored;
+  ASSERT_FALSE(run_until_killed(
+      1, [&](FileSystem& sweeper) { return release_reference(sweeper.get_volume(), hold); }));
+  ASSERT_THAT(get_used_block_count(), testing::AllOf(testing::Gt(0), testing::Lt(kExtentCount)));
+  EXPECT_EQ(get_errno(reader->close_inode(file_)), ESTALE);
+  EXPECT_EQ(get_used_block_count(), 0);
 }
 
 TEST_F(PoolFaultTest, APoolThatIsReportedAsClosedAllocatesNothing) {
