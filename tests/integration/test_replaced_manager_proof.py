@@ -24,9 +24,10 @@ def list_host_directories(cluster, host):
             if process["address"].startswith(f"{host}:")]
 
 
-def is_node_synced(cluster):
-    replicas = cluster.get_status()["nodes"][0]["replicas"]
-    return len({replica[key] for replica in replicas for key in ("last_lsn", "persisted_lsn")}) == 1
+def are_nodes_synced(cluster):
+    keys = ("last_lsn", "synced_lsn", "persisted_lsn")
+    return all(len({replica[key] for replica in node["replicas"] for key in keys}) == 1
+               for node in cluster.get_status()["nodes"])
 
 
 def make_cluster_stale(cluster, hosts, has_idle_node=False):
@@ -43,13 +44,11 @@ def make_cluster_stale(cluster, hosts, has_idle_node=False):
     cluster.wait_until_healthy()
     snapshots = {}
     if has_idle_node:
-        cluster.stop("--host", hosts[1], "--kill")
+        wait_until(lambda: are_nodes_synced(cluster), "the first syncs")
         for directory in list_host_directories(cluster, hosts[1]):
             snapshots[directory] = shutil.copytree(directory, f"{directory}.snapshot")
-        cluster.start()
-        cluster.wait_until_healthy()
     cluster.run("write", 0, 0, "old", "--timeout", "60s")
-    wait_until(lambda: is_node_synced(cluster), "the syncs of node 0")
+    wait_until(lambda: are_nodes_synced(cluster), "the syncs of the update")
     assert cluster.get_primary(0)["address"].startswith(f"{hosts[0]}:")
     old_file_text = cluster.cluster_file.read_text()
     surviving_directories = list_host_directories(cluster, hosts[0])

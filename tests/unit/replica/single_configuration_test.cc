@@ -675,6 +675,9 @@ TEST_F(RebuiltManagerHostTest, ElectionNeedsNoPromiseThatACrashCanLose) {
   const TestMachine& manager = lose_primary_under_new_manager([&] {
     disk = get_replica(1).disk.take_snapshot();
     get_replica(1).disk.set_stalled(true);
+    // The pending sync makes it decline the promotion.
+    increment_counter();
+    world_.run_for(2s);
   });
   const auto is_elected = [&] { return get_replica(2).get_status().role == ReplicaRole::kPrimary; };
   world_.run_until(is_elected, 10s);
