@@ -6,9 +6,12 @@
 
 **Cause.** Half of the copies of any node proved that no move had happened. KW4: a move adds no record, so the reverted copy of an idle node passed. KW5: the new node had never been asked to approve a move.
 
-**Fix.** No copy counts on a host with a reverted copy of any node, in the manager and in a salvage. No node is planned or added while the proof is missing.
+**Fix.** A node with a replica on the host of any reverted copy proves nothing, in the manager and in a salvage. No node is planned or added while the proof is missing.
 
-**Cost.** Without etcd, one current copy beside two reverted ones now waits unless another node has half of its copies on other hosts. A revert that no copy on its host shows is [undetectable](KB7.md).
+**Failed attempt.** Skipping only the copies on such a host. The idle node restarted, and its refilled copy completed the proof (QW1).
+
+**Cost.** Without etcd, one current copy beside two reverted ones now waits unless a node that is entirely on other hosts has half of its copies. The idle node itself still restarts, because its own copies pass. If the later managers have written to it, every disk with that update is lost or reverted without a witness, which is [KB7(a)](KB7.md).
+Refusing all copies on such a host was rejected: one old directory would then stop every node of a cluster on one host.
 
 **Test.** `test_reverted_copy_of_an_idle_node_proves_no_manager_current` and `test_resume_from_a_stale_survivor_serves_no_old_bytes`.
 The second node of `test_old_majority_waits_for_the_current_replica` shares the reverted host, so that case now expects the wait, and a salvage that keeps every update.

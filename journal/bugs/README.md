@@ -249,7 +249,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [GX8](GX8.md) | a failed replacement took effect later, and evicted the only current copy |
 | [PD13](PD13.md) | a rebuilt host and its former machine both voted |
 | [QY2](QY2.md) | a rebuilt host with a manager let two sides commit (*partly open*) |
-| [QZ2](QZ2.md) | an empty process that never voted took the vote from the real directory |
+| [QZ2](QZ2.md) | an empty process that never voted took the vote from the real directory (*partly open*) |
 | [WIT7](WIT7.md) | a client behind silent servers missed the poll of a restart (*partly open*) |
 | [QZ1](QZ1.md) | while no manager led, the clients' witness connections used up descriptors |
 | [GX9](GX9.md) | after a failed move of the only manager, no manager could run |

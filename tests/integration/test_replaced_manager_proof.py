@@ -98,8 +98,13 @@ def test_reverted_copy_of_an_idle_node_proves_no_manager_current(allocate_cluste
     cluster = make_cluster_stale(allocate_cluster(), hosts, has_idle_node=True)
     assert not cluster.run_json("salvage", "--dry-run", "--without", hosts[2])["is_lossless"]
     start_servers(cluster)
-    result = cluster.run("read", 0, 0, 3, "--raw", "--timeout", "15s", check=False)
+    result = cluster.run("read", 0, 0, 3, "--raw", check=False)
     assert result.stdout != "old"
+    # By now, node 1 has refilled its empty replica.
+    wait_until(lambda: len(cluster.get_replicas(1, "follower")) == 2, "the restart of node 1")
+    assert cluster.run("read", 0, 0, 3, "--raw", check=False).stdout != "old"
+    cluster.stop("--kill")
+    assert not cluster.run_json("salvage", "--dry-run")["is_lossless"]
 
 
 @pytest.mark.parametrize("adds_node", [False, True])

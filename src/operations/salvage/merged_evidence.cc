@@ -198,10 +198,13 @@ bool is_manager_list_current(const MergedEvidence& merged) {
   }
   return std::ranges::any_of(merged.nodes, [&](const NodeEvidence& node) {
     const size_t count = std::ranges::count_if(node.sources, [&](const SourceSummary* source) {
-      return node.find_replica_index(*source) && source->copy.get_last_lsn() != 0 &&
-             !reverted_hosts.contains(get_address_host(source->address));
+      return node.find_replica_index(*source) && source->copy.get_last_lsn() != 0;
     });
+    const auto is_on_reverted_host = [&](const ReplicaConfig& replica) {
+      return reverted_hosts.contains(get_address_host(replica.address));
+    };
     return node.unknown_addresses.empty() &&
+           std::ranges::none_of(node.config.replicas, is_on_reverted_host) &&
            intersects_every_majority(count, node.config.replicas.size());
   });
 }

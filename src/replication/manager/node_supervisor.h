@@ -33,7 +33,7 @@ class NodeSupervisor {
     virtual uint64_t get_round() const = 0;
     // Returns whether has_voters_since holds for any node.
     virtual bool has_node_with_voters_since(uint64_t round) const = 0;
-    // Likewise for has_half_of_copies, without the hosts that have a reverted copy of any node.
+    // Likewise for has_half_of_copies, of a node without a replica on the host of a reverted copy.
     virtual bool has_node_with_half_of_copies() const = 0;
     // Sends the round to the replicas of all nodes, which return it.
     virtual void announce_round() = 0;
@@ -57,8 +57,9 @@ class NodeSupervisor {
     replicas_[index].generation = generation;
   }
   // Returns whether a new directory at `address` may get its generation. That ends the vote of the
-  // previous directory, so it waits until enough replicas are present to confirm the new one.
-  bool may_supersede_directory(size_t index, const std::string& address) const;
+  // previous directory, so it waits until enough replicas to confirm the new one have returned
+  // `round`.
+  bool may_supersede_directory(size_t index, const std::string& address, uint64_t round) const;
   // `is_member` is false if the replica has been replaced.
   void detach_replica(size_t index, bool is_member);
   void handle_report(size_t index, const Report& report);
@@ -76,8 +77,9 @@ class NodeSupervisor {
   // Returns whether voters that intersect every majority have returned `probe_id` or a later one.
   bool record_probe_answer(size_t index, uint64_t probe_id);
   // Returns whether the attached replicas whose logs pass intersect every majority. One of them
-  // would have stored a move of a manager. Those on `skipped_hosts` do not count.
-  bool has_half_of_copies(const AddressSet& skipped_hosts = {}) const;
+  // would have stored a move of a manager.
+  bool has_half_of_copies() const;
+  bool has_replica_on_hosts(const AddressSet& hosts) const;
   // Adds the host of each attached replica whose log shows a revert.
   void add_reverted_hosts(AddressSet& hosts) const;
   // Returns whether the replacement of the replica at `index`, which `reported` has and the leader

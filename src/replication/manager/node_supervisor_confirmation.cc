@@ -33,7 +33,8 @@ void NodeSupervisor::update_confirmations() {
   for (size_t index = 0; index < replicas_.size(); ++index) {
     if (replicas_[index].awaits_generation() &&
         replicas_[index].report.status.role != ReplicaRole::kDown &&
-        may_supersede_directory(index, get_config().replicas[index].address)) {
+        may_supersede_directory(index, get_config().replicas[index].address,
+                                replicas_[index].attach_round)) {
       host_.issue_awaited_generation(node_id_, index, replicas_[index].report);
     }
   }
@@ -66,12 +67,13 @@ uint64_t NodeSupervisor::get_fencing_version(size_t index) const {
                                                                                : membership.version;
 }
 
-bool NodeSupervisor::may_supersede_directory(size_t index, const std::string& address) const {
+bool NodeSupervisor::may_supersede_directory(size_t index, const std::string& address,
+                                             uint64_t round) const {
   if (find_replica(address) != index) return false;
   // Before the first failure entry, no directory has a vote to lose.
   return keeper_.get_state().failure_log.find_latest_entry(node_id_) == nullptr ||
          !witnesses_.get_waiver(node_id_).empty() ||
-         is_predecessor_fenced(index, /*round=*/0, get_fencing_version(index)) ||
+         is_predecessor_fenced(index, round, get_fencing_version(index)) ||
          !is_rule_enabled(SafetyRule::kSyncedReplacement);
 }
 
@@ -132,13 +134,18 @@ void NodeSupervisor::add_reverted_hosts(AddressSet& hosts) const {
   }
 }
 
-bool NodeSupervisor::has_half_of_copies(const AddressSet& skipped_hosts) const {
+bool NodeSupervisor::has_replica_on_hosts(const AddressSet& hosts) const {
+  return !hosts.empty() &&
+         std::ranges::any_of(get_config().replicas, [&](const ReplicaConfig& replica) {
+           return hosts.contains(get_address_host(replica.address));
+         });
+}
+
+bool NodeSupervisor::has_half_of_copies() const {
   size_t copy_count = 0;
   for (size_t index = 0; index < replicas_.size(); ++index) {
     // A reverted disk may have lost the move.
-    copy_count += replicas_[index].report.status.last_lsn != 0 && !is_copy_reverted(index) &&
-                  (skipped_hosts.empty() ||
-                   !skipped_hosts.contains(get_address_host(get_config().replicas[index].address)));
+    copy_count += replicas_[index].report.status.last_lsn != 0 && !is_copy_reverted(index);
   }
   return intersects_every_majority(copy_count, replicas_.size());
 }

@@ -116,13 +116,14 @@ bool ReplicaDirectory::has_node_with_voters_since(uint64_t round) const {
   });
 }
 
-// A move adds no record to a log, so the copy of an idle node passes although it has lost one.
+// A move adds no record to a log, so the copy of an idle node passes although it has lost one. That
+// node then restarts, and refills its lost copies from those that lack the move.
 bool ReplicaDirectory::has_node_with_half_of_copies() const {
   AddressSet reverted_hosts;
   for (const NodeSupervisor& supervisor : supervisors_)
     supervisor.add_reverted_hosts(reverted_hosts);
   return std::ranges::any_of(supervisors_, [&](const NodeSupervisor& supervisor) {
-    return supervisor.has_half_of_copies(reverted_hosts);
+    return supervisor.has_half_of_copies() && !supervisor.has_replica_on_hosts(reverted_hosts);
   });
 }
 
@@ -431,13 +432,17 @@ void ReplicaDirectory::assign_generation(SessionId id, size_t replica_index) {
   const bool has_rival = is_attached(node_id, replica_index);
   const Admission admission = choose_admission(latest, report, has_rival);
   if (is_unknown_voter || admission == Admission::kSuperseded) return;
+  const bool displaces_process =
+      has_rival && !sessions_.at(attached_sessions_.at({node_id, replica_index})).awaits_generation;
+  // A paused replica stays attached for seconds. Only the attachment starts a round, which it
+  // misses.
+  const uint64_t required_round = displaces_process ? 0 : round_ + 1;
   if (admission == Admission::kLatestProcess) {
     session.generation = latest;
   } else if (admission == Admission::kNewDirectory && supervisor != nullptr &&
-             !supervisor->may_supersede_directory(replica_index, session.registration->address)) {
-    session.awaits_generation =
-        !has_rival ||
-        sessions_.at(attached_sessions_.at({node_id, replica_index})).awaits_generation;
+             !supervisor->may_supersede_directory(replica_index, session.registration->address,
+                                                  required_round)) {
+    session.awaits_generation = !displaces_process;
   } else {
     session.generation = issue_generation(node_id, replica_index, report, keeper_);
   }

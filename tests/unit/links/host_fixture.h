@@ -42,7 +42,7 @@ struct Endpoint final : ConnectionHandler {
 };
 
 struct SimulatedProxy {
-  SimulatedProxy(SimulatedWorld& world, const std::string& host, RelayOptions options)
+  SimulatedProxy(SimulatedWorld& world, const std::string& host, const RelayOptions& options)
       : process(world, host), relay(process, process, check_token, options) {
     listener = *process.listen(host + ":0", [this](std::unique_ptr<Connection> connection) {
       relay.add_process(std::move(connection), TrafficClass::kClient, nullptr,

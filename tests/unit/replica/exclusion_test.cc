@@ -1,4 +1,5 @@
 // Restarts of a node of three replicas while one has been absent for 10 s.
+#include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
 
@@ -23,6 +24,16 @@ class ExclusionTest : public RecoveryCluster {
     isolate_machine(get_replica(2));
     wait_until([&] { return get_node_status().replicas[2].is_excluded; });
     increment_counter();
+  }
+
+  // Replica 1 runs on an empty directory for a while, and then on its own again.
+  bool commits_after_start_without_disk() {
+    get_replica(1).kill();
+    const SimulatedDisk::Snapshot current_disk = get_replica(1).disk.take_snapshot();
+    restart_on_snapshot(get_replica(1), {});
+    world_.run_for(10s);
+    restart_on_snapshot(get_replica(1), current_disk);
+    return execute(Minitransaction().add(0, 0, 1), {.timeout = 20s}).committed;
   }
 
   void cut_power() {
@@ -73,13 +84,22 @@ TEST_F(ExclusionTest, EitherOtherReplicaRestartsRepeatedly) {
 
 TEST_F(ExclusionTest, ReplicaServesAgainAfterAStartWithoutItsDisk) {
   exclude_last_replica();
-  get_replica(1).kill();
-  const SimulatedDisk::Snapshot current_disk = get_replica(1).disk.take_snapshot();
-  restart_on_snapshot(get_replica(1), {});
-  world_.run_for(10s);
-  restart_on_snapshot(get_replica(1), current_disk);
-  const TransactionResult result = execute(Minitransaction().add(0, 0, 1), {.timeout = 20s});
-  EXPECT_TRUE(result.committed);
+  EXPECT_TRUE(commits_after_start_without_disk());
+}
+
+TEST_F(ExclusionTest, StartWithoutADiskNeedsNoReplicaThatHasJustBeenPaused) {
+  start_cluster(ManagerProof::kSecondNode);
+  increment_counter();
+  get_replica(2).process->pause();
+  EXPECT_TRUE(commits_after_start_without_disk());
+}
+
+TEST_F(ExclusionTest, StartWithoutADiskNeedsNoReplicaWithAStalledDisk) {
+  start_cluster(ManagerProof::kSecondNode);
+  increment_counter();
+  get_replica(2).disk.set_stalled(true);
+  const bool is_committed = commits_after_start_without_disk();
+  EXPECT_KNOWN_BUG("QZ2", EXPECT_TRUE(is_committed));
 }
 
 // A revert of the managers and of one replica would look the same.
