@@ -13,4 +13,4 @@ The second attempt can lose the same race.
 
 **Cost.** That error comes 500 ms later.
 
-**Tests.** `test_a_create_that_races_a_new_symbolic_link_opens_a_file`, and `ACreateThatLosesTwoRacesAgainstSymbolicLinksOpensAFile`, whose last step is an expected failure.
+**Tests.** `test_a_create_that_races_a_new_symbolic_link_opens_a_file`, which expects a failure only of a call that has taken 500 ms, and `ACreateThatLosesTwoRacesAgainstSymbolicLinksOpensAFile`, whose last step is an expected failure.

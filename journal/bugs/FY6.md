@@ -16,5 +16,11 @@
 
 **Test.** `test_sendfile_beside_truncations_of_another_mount_returns_no_zeros`, `KernelCacheTest.AFillBeyondTheEndDropsTheLastPageBeforeTheKernelZeroesIt`, `KernelCacheTest.ARaiseWaitsForTheFetchThatHasLoweredTheSize`.
 
-**Later.** [FZ6](FZ6.md) fixed two possible causes: a discarded fetch counted as applied, and a fill restored an earlier size. With those and the [change notices](../mount-change-notices.md), 0 of 2,419 copies had zeros.
-That is too few to show a rate of 1 in 100,000, so the bug stays open.
+**Later.** [FZ6](FZ6.md) fixed two possible causes: a discarded fetch counted as applied, and a fill restored an earlier size. With those and the [change notices](../mount-change-notices.md), no run has shown it, at load averages of 60 to 150:
+
+| Truncations | Copies with an open each | Copies that share an open | With zeros |
+|---|---|---|---|
+| To 0, by one or two mounts | 303,000 | 2,108,000 | 0 |
+| To the middle of a page, beside a loop of `stat` | 78,000 | 801,000 | 0 |
+
+The bug stays open, because the source shows one more possible cause. A lookup can give the kernel the lower size before the mount's own fetch does. If its thread then stalls before `truncate_pagecache`, no raise waits for it.

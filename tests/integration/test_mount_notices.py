@@ -109,9 +109,14 @@ def test_racing_truncating_opens_leave_no_old_size(file_paths):
     pytest.param(lambda descriptor: os.pwrite(descriptor, b"x", 99), id="write"),
     pytest.param(lambda descriptor: os.posix_fallocate(descriptor, 0, 100), id="fallocate"),
 ])
-def test_a_truncation_that_races_an_extension_leaves_no_old_size(file_paths, extend):
+@pytest.mark.parametrize("uses_link", [False, True], ids=["another-mount", "hard-link"])
+def test_a_truncation_that_races_an_extension_leaves_no_old_size(file_paths, extend, uses_link):
     left, right = file_paths
+    if uses_link:
+        right = left.with_name("link")
+        os.link(left, right)
     with (
+        open_descriptor(file_paths[1]),
         open_descriptor(left, os.O_WRONLY) as writer,
         open_descriptor(right, os.O_WRONLY) as truncator,
         ThreadPoolExecutor(1) as executor,
@@ -191,6 +196,7 @@ def test_a_holder_that_renews_its_lease_at_once_starves_no_write(single_node, tm
         print("leased")
         while True:
             signal.sigwait([signal.SIGIO])
+            print("broken")
             fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
             with contextlib.suppress(BlockingIOError):
                 fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
@@ -204,6 +210,9 @@ def test_a_holder_that_renews_its_lease_at_once_starves_no_write(single_node, tm
         with start_script(script, left) as holder:
             assert holder.stdout.readline() == "leased\n"
             right.write_bytes(b"new")
+            holder.kill()
+            # A renewal can succeed once per notice, before the mount's open for writing.
+            assert 1 <= len(holder.stdout.readlines()) <= 10
 
 
 def test_a_lease_delays_no_stop_of_its_mount(single_node, tmp_path):

@@ -1,12 +1,14 @@
 """Removals and renames that race those of another mount."""
 
 import contextlib
+import errno
 import os
 import stat
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     mount_twice,
@@ -107,12 +109,16 @@ def test_a_create_that_races_a_new_symbolic_link_opens_a_file(mount_points):
         with contextlib.suppress(FileExistsError):
             right.symlink_to("file")
 
-    error_numbers = set()
+    error_numbers, overdue_error_numbers = set(), set()
     with repeat_in_background(replace_link):
         for _ in range(300):
+            start_time = time.monotonic()
             try:
                 os.close(os.open(left, os.O_WRONLY | os.O_CREAT))
             except OSError as error:
-                error_numbers.add(error.errno)
-                break
+                # The mount waits 0.5 s for the removal of the link, which a stall can exceed.
+                is_overdue = error.errno == errno.ESTALE and time.monotonic() - start_time >= 0.5
+                (overdue_error_numbers if is_overdue else error_numbers).add(error.errno)
     assert not error_numbers
+    with expect_known_bug("CALL4", is_race=True):
+        assert not overdue_error_numbers

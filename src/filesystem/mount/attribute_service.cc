@@ -139,9 +139,10 @@ Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
     return context_.library.set_attributes(inode, update.changes, options);
   };
   fs::Result<fs::Attributes> current = co_await context_.retry_while_text_busy(make_task).capture();
-  if (current.ok() && node->is_regular_file() && (update.changes.size || update.changes.user_id)) {
-    const auto kind = update.changes.size ? fs::ChangeKind::kTruncation : fs::ChangeKind::kOther;
-    co_await notices_.announce_change(request, inode, node, kind);
+  if (current.ok() && update.changes.size) {
+    co_await notices_.announce_truncation(request, *current, node);
+  } else if (current.ok() && node->is_regular_file() && update.changes.user_id) {
+    co_await notices_.announce_change(request, inode, node);
   }
   LockedReply reply;
   // No mount frees an open file, so ESTALE then means that this mount has expired and lost it.

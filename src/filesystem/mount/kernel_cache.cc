@@ -160,7 +160,7 @@ Task<> KernelCache::reload_other_writers(NodePointer node) {
       const Node& other_node = *context_.nodes.get_node(id);
       return other_node.handle_count > 0 && other_node.kernel.needs_reload() &&
              (other_node.writable_handle_count > 0 || other_node.kernel.is_outdated()) &&
-             !waiting_node_ids_.contains(id);
+             !waiting_node_ids_.contains(id) && other_node.truncation_count == 0;
     });
   };
   const auto position = waiting_node_ids_.insert(node->id);

@@ -99,7 +99,7 @@ Task<fs::Attributes> NameService::truncate_file(Request& request, fs::InodeId in
   const fs::UpdateOptions options = make_content_update_options(request.get_caller());
   const fs::Attributes truncated =
       co_await context_.library.set_attributes(inode, changes, options);
-  co_await notices_.announce_change(request, inode, nullptr, fs::ChangeKind::kTruncation);
+  co_await notices_.announce_truncation(request, truncated, nullptr);
   co_return truncated;
 }
 

@@ -20,19 +20,44 @@ constexpr Duration kReleaseTimeout = std::chrono::milliseconds(50);
 
 }  // namespace
 
-Task<> NoticeService::announce_change(Request& request, fs::InodeId inode, NodePointer locked_node,
-                                      fs::ChangeKind kind) {
-  const bool is_truncation = kind == fs::ChangeKind::kTruncation;
+Task<> NoticeService::announce_change(Request& request, fs::InodeId inode,
+                                      NodePointer locked_node) {
   if (locked_node) ++locked_node->announcement_count;
-  if (locked_node && is_truncation) ++locked_node->truncation_count;
+  co_await wait_for_mounts(request, inode, locked_node, fs::ChangeKind::kOther);
+  if (locked_node) --locked_node->announcement_count;
+  co_return kDone;
+}
+
+Task<> NoticeService::announce_truncation(Request& request, fs::Attributes truncated,
+                                          NodePointer locked_node) {
+  const auto add_to_counts = [&](int32_t delta) {
+    if (!locked_node) return;
+    locked_node->announcement_count += delta;
+    locked_node->truncation_count += delta;
+  };
+  add_to_counts(1);
+  const absl::Cleanup end_announcement = [&] { add_to_counts(-1); };
+  co_await wait_for_mounts(request, truncated.inode, locked_node, fs::ChangeKind::kTruncation);
+  for (const NodePointer& node : context_.nodes.list_open_nodes(truncated.inode)) {
+    if (node == locked_node || node->writable_handle_count == 0) continue;
+    co_await cache_.apply_notice(node, request.make_observation(truncated));
+    while (!request.has_reply()) {
+      const bool is_exact = co_await cache_.wait_for_exact_size(node);
+      if (is_exact) break;
+      co_await context_.clock.sleep_for(kMinIntervalAfterNotice);
+    }
+  }
+  co_return kDone;
+}
+
+Task<> NoticeService::wait_for_mounts(Request& request, fs::InodeId inode, NodePointer locked_node,
+                                      fs::ChangeKind kind) {
   const std::function<bool()> is_cancelled = [&request] { return request.has_reply(); };
   co_await context_.library.announce_change(inode, kind, is_cancelled);
   // The kernel has broken only the leases of the name through which the file was opened.
   for (const NodePointer& node : context_.nodes.list_open_nodes(inode)) {
     if (node != locked_node) co_await wait_for_leases(node);
   }
-  if (locked_node) --locked_node->announcement_count;
-  if (locked_node && is_truncation) --locked_node->truncation_count;
   co_return kDone;
 }
 

@@ -18,8 +18,10 @@ class NoticeService {
 
   // Call after the commit of `request`, and before its reply. The wait also ends when the request
   // is abandoned. `locked_node` is the node whose inode lock the request has, or null.
-  Task<> announce_change(Request& request, fs::InodeId inode, NodePointer locked_node,
-                         fs::ChangeKind kind = fs::ChangeKind::kOther);
+  Task<> announce_change(Request& request, fs::InodeId inode, NodePointer locked_node);
+  // Like announce_change. It also waits for the racing writes of all mounts and names, whose
+  // replies can raise a kernel's size again.
+  Task<> announce_truncation(Request& request, fs::Attributes truncated, NodePointer locked_node);
 
   // Call at each open. Another mount's update is most likely soon after it.
   void start_polling(fs::InodeId inode);
@@ -42,6 +44,8 @@ class NoticeService {
   };
   using PollPointer = std::shared_ptr<Poll>;
 
+  Task<> wait_for_mounts(Request& request, fs::InodeId inode, NodePointer locked_node,
+                         fs::ChangeKind kind);
   // Breaks the node's leases. The kernel ends one by itself after its `lease-break-time`.
   Task<> wait_for_leases(NodePointer node);
   PollPointer find_or_add_poll(fs::InodeId inode);
