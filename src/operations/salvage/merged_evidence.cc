@@ -183,6 +183,11 @@ void add_majority_records(NodeId node_id, MergedEvidence& merged) {
   }
 }
 
+// The nodes of a backup have names in place of addresses.
+std::string get_source_host(const std::string& address) {
+  return split_address(address).ok() ? get_address_host(address) : address;
+}
+
 // The move of a manager without etcd needs only a majority of each node, which stores the new list.
 bool is_manager_list_current(const MergedEvidence& merged) {
   // A reverted disk may have lost the move, also from the copy of an idle node, whose log passes.
@@ -192,7 +197,7 @@ bool is_manager_list_current(const MergedEvidence& merged) {
       const std::optional<size_t> index = node.find_replica_index(*source);
       const Lsn last_lsn = source->copy.get_last_lsn();
       if (index && last_lsn != 0 && last_lsn < node.watermark_lsns[*index]) {
-        reverted_hosts.insert(get_address_host(source->address));
+        reverted_hosts.insert(get_source_host(source->address));
       }
     }
   }
@@ -201,7 +206,7 @@ bool is_manager_list_current(const MergedEvidence& merged) {
       return node.find_replica_index(*source) && source->copy.get_last_lsn() != 0;
     });
     const auto is_on_reverted_host = [&](const ReplicaConfig& replica) {
-      return reverted_hosts.contains(get_address_host(replica.address));
+      return reverted_hosts.contains(get_source_host(replica.address));
     };
     return node.unknown_addresses.empty() &&
            std::ranges::none_of(node.config.replicas, is_on_reverted_host) &&
