@@ -642,6 +642,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [FW1](FW1.md) | `mkdir` of a moved directory's name gave `ESTALE` beside other updates (*open* for a directory in use) |
 | [FW2](FW2.md) | `setxattr` after another mount's `chmod` stalled, and the open file could not be reopened |
 | [FW3](FW3.md) | a close of an external file succeeded while an expiry was freeing that file |
+| [FW4](FW4.md) | full disks made live clients lose their locks |
 | [DEEP1](DEEP1.md) | an open directory gave `ESTALE` after a move to a path of more than 4,096 bytes |
 | [FY1](FY1.md) | beside a truncation on the same mount, a copy had the old length and only zeros |
 | [FY2](FY2.md) | a failed asynchronous write undid another mount's `fallocate` |

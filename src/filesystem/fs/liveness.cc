@@ -11,6 +11,10 @@ namespace {
 constexpr int kHeartbeatsPerTimeout = 5;
 // A watcher counts reads and not time, so an outage of the record's node counts as one read.
 constexpr int kReadsPerTimeout = 10;
+// A node with full disks serves reads and refuses heartbeats, so the last of those reads are
+// updates. They span two heartbeat intervals, and the heartbeat of a live client usually precedes
+// them.
+constexpr int kUpdatesPerTimeout = 5;
 
 Minitransaction make_record_compare(ClientId id, ByteView expected) {
   Minitransaction items;
@@ -211,11 +215,17 @@ Task<> expire_client(Volume& volume, ClientRecord record) {
 
 Task<> expire_if_unresponsive(Volume& volume, ClientId id) {
   const ClientRecord first = co_await read_client_record(volume, id);
-  if (first.id != id) co_return kDone;
+  if (id == ClientId() || first.id != id) co_return kDone;
   for (int index = 0; index < kReadsPerTimeout; ++index) {
     co_await volume.durable_channel.sleep_for(Duration(first.timeout_ns) / kReadsPerTimeout);
-    const ClientRecord current = co_await read_client_record(volume, id);
-    if (view_bytes(current) != view_bytes(first)) co_return kDone;
+    Minitransaction items = make_record_compare(id, view_bytes(first));
+    if (index >= kReadsPerTimeout - kUpdatesPerTimeout) {
+      items.add(get_node_id(id.address),
+                get_offset(id.address) + offsetof(ClientRecord, heartbeat_count), 0);
+    }
+    Channel& channel = volume.durable_channel;
+    const TransactionResult result = co_await channel.execute(items, channel.make_deadline());
+    if (!result.committed) co_return kDone;
   }
   co_return co_await expire_client(volume, first);
 }

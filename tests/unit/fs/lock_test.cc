@@ -233,6 +233,21 @@ TEST_F(LockTest, APausedHolderKeepsItsLock) {
   EXPECT_KNOWN_BUG("W34", EXPECT_EQ(error_number, 0));
 }
 
+TEST_F(LockTest, FullDisksExpireNoHolder) {
+  run_task(first_->set_lock(file_, kExclusiveLock));
+  // The refusal makes that client watch the holder.
+  EXPECT_EQ(get_errno(second_->set_lock(file_, kExclusiveLock)), EAGAIN);
+  cluster_.has_full_disks = true;
+  cluster_.run_for(kClientTimeout + kClientTimeout / 4);
+  // The holder's next heartbeat loses the race against the other clients.
+  first_.client.pause();
+  cluster_.has_full_disks = false;
+  cluster_.run_for(kClientTimeout / 4);
+  first_.client.resume();
+  EXPECT_EQ(get_errno(second_->set_lock(file_, kExclusiveLock)), EAGAIN);
+  EXPECT_EQ(get_errno(first_->write(file_, 0, "data")), 0);
+}
+
 class ManyNodesLockTest : public ProcessFixture {
  protected:
   ManyNodesLockTest() : ProcessFixture(FencedNodes::kBitCount + 2, 8 * kMebibyte) {}

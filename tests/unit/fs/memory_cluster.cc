@@ -49,7 +49,10 @@ class MemoryCluster::MemorySession : public Session {
         result.status = {StatusCode::kInvalidArgument, "unknown address"};
       } else if (cluster_.draw(cluster_.abort_probability) ||
                  std::ranges::any_of(transaction.get_items(), [&](const auto& item) {
-                   return cluster_.stopped_node_ids.contains(item.node_id);
+                   const bool is_update =
+                       item.kind != ItemKind::kRead && item.kind != ItemKind::kCompare;
+                   return cluster_.stopped_node_ids.contains(item.node_id) ||
+                          (is_update && cluster_.has_full_disks);
                  })) {
         result.status = {StatusCode::kAborted, "injected"};
       } else {

@@ -59,6 +59,8 @@ class MemoryCluster : public Client {
   Status next_durability_status;
   // A minitransaction with an item on one of these fails with kAborted.
   std::set<NodeId> stopped_node_ids;
+  // Each update fails with kAborted, and reads succeed.
+  bool has_full_disks = false;
 
  private:
   class MemorySession;
