@@ -24,6 +24,11 @@ Suspected bugs, and whether a test reproduced them.
 | `cutover` does not check etcd. | Reproduced | [KZ3](bugs/KZ3.md) |
 | A withheld early result is delivered as durable after a partial loss. | Reproduced | [CZ3](bugs/CZ3.md) |
 | `..` gives a lasting `ESTALE` after the reuse of an inode number. | Reproduced | [FZ3](bugs/FZ3.md) |
+| An import overwrites `log.tail` before its manifest commits. | Reproduced | [SW3](bugs/SW3.md) |
+| A transient read error duplicates the sequence of a log segment. | Reproduced | [SW4](bugs/SW4.md) |
+| A damaged `log.confirmation` beside a recycled segment makes a replica refuse an intact log. | Reproduced | [SW5](bugs/SW5.md) |
+| The `cluster.toml.lock` of a killed editor blocks the other members of a group. | Reproduced | [SW6](bugs/SW6.md) |
+| The rename of a journal's link races with a copy of a running follower's directory. | Harmless, by reading | The copy can lack the link, and then counts as damaged; `test_damaged_journal_is_reported_and_loses_nothing` has that state. With two names, a start takes the later. |
 | Healthy nodes fail over 8 s after another host's disk freezes. | An artifact of the test | Its loopback hosts shared one proxy, which blocked in `lseek` on the frozen disk. With one proxy per host there was no election. |
 | A replaced manager leads after a restore of etcd. | Reproduced, without harm | It led while no current server ran, elected nothing, and yielded at their start. |
 | A backup continues into another history. | Refuted, as far as tried | It compares digests. 32 runs under faults matched. |
@@ -44,14 +49,10 @@ Suspected bugs, and whether a test reproduced them.
 Independent model-run tests also reported these from reading the code. They are undecided.
 
 - Any copy that restarts for ever might keep extending a graceful stop.
-- A killed editor of root might leave a `cluster.toml.lock` that blocks the other users of a group-writable directory.
 - The checkpoints of several nodes on one disk might add their write windows up.
-- The rename of a journal's link might race with a copy of a running follower's directory.
 - After a restore of etcd, `resume --without HOST` failed and advised the same command, in two runs.
 - A sole replica at its descriptor limit counts as available while new clients time out, and `enlarge` was refused beside one in 2 of 45 runs.
 - Two backups with a `--max-rate` below the write rate had not ended 105 s after some faults, once.
-- A transient read error in the first block of a sole replica's newest segment might later duplicate a sequence number.
-- A damaged `log.confirmation` beside a recycled segment might make a replica refuse an intact log.
 - A withheld result restarts its timeout, so a call might take twice as long.
 - A storm of TLS handshakes might delay a log write beyond 200 ms, and the undo of maximize items looks quadratic.
 - With many unreachable nodes, a read's wait of 1 s for their watermarks appears to recur once per node.
@@ -65,7 +66,6 @@ Independent model-run tests also reported these from reading the code. They are 
 - Without a leader, all clients open their further connections at the same instant, which might delay commits.
 - On etcd, a replaced manager and its successor might take over from each other every 10 s.
 - An election might wait for a stalled disk's sync of a generation although another candidate needs none. One of 12 trials still ended in the wait of [RZ1](bugs/RZ1.md).
-- An import might overwrite the old log's entries in `log.tail` just before its manifest commits.
 - `sendfile` beside truncations and `fallocate` stalls the file's calls for 2 s.
 - Any `ulimit -v` caps `max_buffer_bytes`, which might void the workarounds of PASS3 and PX7.
 - Beside clients, a racing update might hide a wrong count from the first scan of `fs check`, which then takes no snapshot.

@@ -10,7 +10,7 @@
 
 **Rejected.** The file id or the grant id alone in the name: a grant can last for weeks, so the snapshot of a running host would still have the live name. A symbolic link to a file outside the directory cannot be overwritten by `cp -r`, but the directory would no longer hold all that was acknowledged for its replica.
 
-**Open (COPY2).** A copy from after the last rename, that is from the last 5 s before the crash, still has the live name. `test_copy_from_the_last_seconds_overwrites_no_journal` shows it.
+**Remainder.** A copy from after the last rename still has the live name: [COPY2](COPY2.md).
 
 **Cost.** One rename and one directory sync per follower every 5 s, on a worker thread. The data directory's format becomes version 5.
 

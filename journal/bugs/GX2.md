@@ -8,6 +8,8 @@
 
 **Fix.** A node is incomplete if `cluster.toml`, a summary or `--without` has a replica address that the merged membership lists neither as current nor as former.
 
-**Cost.** An address from an unfinished `replace`, or a mistyped one in `--without`, makes the salvage need `--accept-data-loss`. The report names it. If no input names the successor, the replacement stays undetectable.
+Without any input that names the successor, the disks cannot show the replacement. So half of a node's replicas now prove it complete only beside etcd or half of the managers, which store each replacement. A majority of them includes one that has synced it.
 
-**Test.** `SalvagePlanTest.OutdatedMembershipProvesNothing`. `test_replaced_replica_with_its_own_cluster_file_is_not_lossless` expects the failure of the undetectable case.
+**Cost.** An address from an unfinished `replace`, or a mistyped one in `--without`, makes the salvage need `--accept-data-loss`. So does the survival of one of two replicas without the managers. The report names the reason.
+
+**Test.** `SalvagePlanTest.OutdatedMembershipProvesNothing`, `test_replaced_replica_with_its_own_cluster_file_is_not_lossless`.

@@ -20,8 +20,13 @@ the documented procedure.
 
 ## Cost
 
-A restore advances the failure epoch by one. A directory has two more small files, and one that an earlier release
-restored has none and is not checked.
+A restore advances the failure epoch by one. A directory has two more small files.
+
+## Directories that 0.3.0 or earlier restored
+
+They name no backup. But every node of a backup has the same failure log, and each later backup has a further marker. The first start of such a
+directory, which has promised no ballot yet, therefore stores a checksum of that log as its id. That id differs from the one that a later release's
+`restore` gives the same backup, so the two do not mix either. A directory on which the earlier release has already run is not checked.
 
 ## Test
 

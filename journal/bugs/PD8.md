@@ -8,6 +8,6 @@
 
 **Fix.** `EditLock` locks `cluster.toml.lock`, of mode 0600, and removes it afterwards.
 
-**Cost.** A command that is killed during its edit leaves that file. Only its owner and root can then edit until it is removed.
+**Cost.** A command that is killed during its edit leaves that file; see [SW6](SW6.md).
 
 **Test.** `test_another_user_cannot_block_an_edit_of_the_cluster_file`.

@@ -123,8 +123,8 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [ST9](ST9.md) | a follower on disk never freed a chunk that was overwritten with zeros |
 | [ST10](ST10.md) | replicas crashed under the documented `ulimit -v` |
 | [WIT3, WIT5](WIT3-WIT5.md) | a sole replica missed files that were moved, or removed during a repair |
-| [COPY1](COPY1.md) | a copy over one data directory destroyed a durable update of another node (*open* as COPY2) |
-| [COPY2](COPY2.md) | a copy from the last 5 s before a crash overwrites the shared host journal (*open*) |
+| [COPY1](COPY1.md) | a copy over one data directory destroyed a durable update of another node |
+| [COPY2](COPY2.md) | a copy from the last 5 s before a crash overwrote the shared host journal |
 | [JY4](JY4.md) | an old copy of an idle follower still overwrote the shared journal |
 | [GX1](GX1.md) | a moved sole replica gave durable results before its copied files were synced |
 | [CY1](CY1.md) | a voter lost a durable update to one flipped bit in its journal's last frame |
@@ -183,7 +183,10 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [CY2](CY2.md) | a primary with an unreadable checkpoint never handed over |
 | [CZ1](CZ1.md) | a power loss destroyed a sole replica whose `manifest.1` was damaged or removed |
 | [CZ2](CZ2.md) | a graceful stop discarded the only copy of a removed file |
-| [LZ6](LZ6.md) | a graceful stop discards the only copy if `extents` was replaced by another file (*open*) |
+| [LZ6](LZ6.md) | a graceful stop discarded the only copy of a truncated or replaced file |
+| [SW3](SW3.md) | an import wrote to `log.tail` before its manifest had committed |
+| [SW4](SW4.md) | a transient read error gave two log segments one sequence |
+| [SW5](SW5.md) | one unreadable block of `log.confirmation` made a sole replica refuse its intact log |
 
 ## Managers and membership
 
@@ -384,6 +387,10 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [OY5](OY5.md) | a salvage zeroed bytes that another replica had intact |
 | [OY10](OY10.md) | `fs check --backup` failed on backups of 0.2.1 or earlier |
 | [OX3](OX3.md) | a replica of another backup kept running, and no command named the cause |
+| [OW1](OW1.md) | a repeated `down` interrupted a repair from memory |
+| [SW1](SW1.md) | `down` killed a repairing replica that answered no poll |
+| [SW2](SW2.md) | the export of another plan replaced the repaired chunks of a destroyed host |
+| [SW6](SW6.md) | a killed editor's `cluster.toml.lock` excluded the other members of a group |
 | [OY7](OY7.md) | a salvage tears a durable update whose parts all survive (partly fixed) |
 | [OY8](OY8.md) | a node that 0.2.1 had forced never served after the upgrade |
 | [KZ3](KZ3.md) | a salvage called its result lossless although etcd knew of later updates |

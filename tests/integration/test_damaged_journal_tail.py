@@ -72,6 +72,9 @@ def crash_after_journaled_update(cluster):
     with cluster.get_network().drop_packets([(primary.host, lagging_follower.host)]):
         subprocess.run(cluster.control_host.wrap_command(command), check=True, timeout=120)
         primary.kill_process()
+        # A mirror would supply the damaged frame.
+        for path in follower.data_directory.parent.glob("host.journal-*.mirror"):
+            path.unlink(missing_ok=True)
         is_prepared = flip_bit_in_newest_frame(follower, NEW_VALUE)
         proxy.kill_process()
         for server in [primary, proxy]:

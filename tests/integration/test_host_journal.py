@@ -11,9 +11,9 @@ from pathlib import Path
 
 import pytest
 from counter_load import CounterLoad
-from known_bugs import expect_known_bug
-from local_cluster import kill_process, run_minitx, run_program, wait_until
+from local_cluster import is_process_running, kill_process, run_minitx, run_program, wait_until
 from loopback_hosts import reserve_hosts
+from salvaged_clusters import salvage_cluster
 
 import minitx
 
@@ -151,6 +151,13 @@ def test_copy_from_an_earlier_run_overwrites_no_journal(cluster, tmp_path):
     assert copy_over_crashed_follower(cluster, follower, tmp_path / follower["address"])
 
 
+def link_journal(follower, path):
+    """Fails if the follower has just renamed its link."""
+    with contextlib.suppress(FileNotFoundError):
+        os.link(get_journal_link(follower), path)
+        return True
+
+
 def copy_paused_follower(follower, destination):
     os.kill(follower["pid"], signal.SIGSTOP)
 
@@ -174,16 +181,41 @@ def test_copy_of_a_running_follower_overwrites_no_journal_later(cluster, tmp_pat
     assert copy_over_crashed_follower(cluster, follower, copy)
 
 
-def test_copy_from_the_last_seconds_overwrites_no_journal(cluster, tmp_path):
-    (follower, _), _ = commit_through_journals(cluster)
-    copy = copy_paused_follower(follower, tmp_path / "copy")
-    cluster.run("exec", "add 0 0 1", "--timeout", "1s", check=False)
-    kill_process(cluster.find_proxy_pid())
-    cluster.stop("--kill")
-    is_unchanged = copy_over_crashed_follower(cluster, follower, copy)
-    # A slow copy lets the primary drop the paused follower, whose journal then stays unchanged.
-    with expect_known_bug("COPY2", is_race=True):
-        assert is_unchanged
+@pytest.mark.parametrize("recovery", ["restart", "salvage"])
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_copy_over_a_link_of_the_journal_loses_no_update(
+    cluster, allocate_cluster, tmp_path, recovery, is_interrupted
+):
+    """Each `other` directory stands for the follower of another node that shares the file."""
+    directories = {}
+    for follower in cluster.get_replicas(0, "follower"):
+        other = directories[follower["address"]] = tmp_path / follower["address"]
+        (other / "live").mkdir(parents=True)
+        wait_until(lambda: link_journal(follower, other / "live" / "link"), "the link")
+        shutil.copytree(other / "live", other / "old")
+        if is_interrupted:
+            os.truncate(other / "old" / "link", 4096)
+    primary, _, expected_counter = crash_after_journaled_updates(cluster)
+    # The primary may have synced none of the last updates.
+    shutil.rmtree(primary["data_directory"])
+    for other in directories.values():
+        run_program("cp", "-r", f"{other}/old/.", other / "live")
+    if recovery == "salvage":
+        source, cluster = cluster, allocate_cluster()
+        assert salvage_cluster(source, cluster)["is_lossless"]
+    else:
+        cluster.start()
+    assert read_counter(cluster) == expected_counter
+
+
+def test_mirror_stays_as_long_as_a_directory_links_its_file(cluster):
+    follower = cluster.get_replicas(0, "follower")[0]
+    kill_process(follower["pid"])
+    wait_until(lambda: not is_process_running(follower["pid"]), "the follower's exit")
+    link = get_journal_link(follower)
+    cluster.stop()
+    path, mirror_path = sorted(cluster.directory.glob("host.journal-*"))
+    assert path.samefile(link) and mirror_path.name == f"{path.name}.mirror"
 
 
 def test_old_copy_of_an_idle_follower_overwrites_no_journal(cluster, tmp_path):

@@ -8,7 +8,6 @@ import sys
 
 import minitx
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import REPOSITORY, run_minitx, wait_until
 from mounts import pause_process
 from witness_wait import start_without_peer
@@ -206,5 +205,17 @@ def test_directories_without_a_backup_id_are_not_mixed(start_cluster, allocate_c
         path.unlink()
     cluster.run("up", check=False)
     result = cluster.run("exec", "read 0 0 3", "read 1 0 3", "--raw", check=False)
-    with expect_known_bug("OP9"):
-        assert result.stdout != 3 * "\0" + "new"
+    assert result.stdout == ""
+    logs = [path.read_text() for path in cluster.directory.glob("node-?-0.log")]
+    assert sum("restored from another backup" in log for log in logs) == 1
+
+
+def test_directories_of_one_backup_start_without_a_backup_id(start_cluster, allocate_cluster):
+    source, cluster = start_cluster(node_count=3), allocate_cluster()
+    source.run("exec", "write 0 0 a", "write 1 0 b", "write 2 0 c")
+    restore_cluster(source, cluster)
+    for path in cluster.directory.glob("node-?-?/restore-source*"):
+        path.unlink()
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert cluster.run("exec", "read 0 0 1", "read 1 0 1", "read 2 0 1", "--raw").stdout == "abc"

@@ -1,10 +1,14 @@
 """Files that are removed from the data directory of a running replica."""
 
+import contextlib
 import os
 import shutil
+import signal
 import time
 
+import pytest
 from local_cluster import wait_until
+from loopback_hosts import reserve_hosts
 
 MAX_REWRITE_SECONDS = 60.0
 
@@ -30,7 +34,8 @@ def test_recreated_directory_has_its_membership(start_cluster):
     assert missing_names == []
 
 
-def test_down_waits_beyond_its_timeout_for_a_repair_from_memory(allocate_cluster):
+@pytest.mark.parametrize("scenario", ["reachable", "unreachable", "signaled_twice"])
+def test_down_waits_beyond_its_timeout_for_a_repair_from_memory(allocate_cluster, scenario):
     cluster = allocate_cluster()
     cluster.start("--nodes", 1, "--replicas", 1, "--node-size", "256MiB")
     cluster.stop()
@@ -38,11 +43,24 @@ def test_down_waits_beyond_its_timeout_for_a_repair_from_memory(allocate_cluster
     cluster.start()
     data = os.urandom(1 << 20) * 128
     cluster.run("load", 0, 0, "-", input=data, text=False)
+    pid = cluster.get_primary(0)["pid"]
     (cluster.directory / "node-0-0" / "extents").unlink()
     log_path = cluster.directory / "node-0-0.log"
     wait_until(lambda: "from memory" in log_path.read_text(), "the start of the repair")
+    log_length = log_path.read_text().index("from memory")
+    cluster_text = cluster.cluster_file.read_text()
+    if scenario == "signaled_twice":
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: "stopping on signal" in log_path.read_text()[log_length:], "the stop")
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGTERM)
+    elif scenario == "unreachable":
+        # `down` finds the processes by their lock files, and none listens at these addresses.
+        (other_host,) = reserve_hosts(1)
+        cluster.cluster_file.write_text(cluster_text.replace("127.0.0.1:", f"{other_host}:"))
     # The timeout may end the replica after its repair, and the manager, so `down` may fail.
     cluster.run("down", "--timeout", "1ms", check=False)
+    cluster.cluster_file.write_text(cluster_text)
     cluster.stop()
     report = cluster.run_json("salvage", "--dry-run", "--verify")
     assert report["nodes"][0]["damaged_ranges"] == [] and report["is_lossless"]
@@ -50,3 +68,16 @@ def test_down_waits_beyond_its_timeout_for_a_repair_from_memory(allocate_cluster
     for offset in range(0, len(data), 8 << 20):
         result = cluster.run("read", 0, offset, 8 << 20, "--raw", text=False)
         assert result.stdout == data[:8 << 20]
+
+
+def test_down_does_not_interrupt_a_stop_that_has_begun(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=3)
+    cluster.wait_until_healthy()
+    cluster.stop("--node", 0, "--replica", 2)
+    # Without the third replica, the second one waits 10 s for its permission to exit.
+    pid = cluster.get_replicas(0)[1]["pid"]
+    log_path = cluster.directory / "node-0-1.log"
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: "stopping on signal" in log_path.read_text(), "the start of the stop")
+    cluster.run("down", "--node", 0, "--replica", 1, check=False)
+    assert log_path.read_text().count("stopping on signal") == 1

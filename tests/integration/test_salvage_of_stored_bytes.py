@@ -32,9 +32,8 @@ def test_chunks_come_from_the_replicas_that_have_them_intact(start_cluster, allo
     assert is_intact
 
 
-def test_chunks_come_from_other_hosts(allocate_cluster):
-    hosts = reserve_hosts()
-    cluster, target = start_on_hosts(allocate_cluster(), hosts), allocate_cluster()
+def plan_repairs_from_other_hosts(cluster):
+    """Returns the node's bytes, the host of its source, and the arguments of an export."""
     data = bytearray(write_checkpointed_data(cluster))
     # Only the logs have these bytes.
     for index in range(3):
@@ -51,12 +50,42 @@ def test_chunks_come_from_other_hosts(allocate_cluster):
     source_host = report["nodes"][0]["source"].split(":")[0]
     export_step = ("salvage", "export", "--plan", plan_path, "--output",
                    cluster.directory / "salvaged", "--host")
+    return data, source_host, export_step
+
+
+def test_chunks_come_from_other_hosts(allocate_cluster):
+    hosts = reserve_hosts()
+    cluster, target = start_on_hosts(allocate_cluster(), hosts), allocate_cluster()
+    data, source_host, export_step = plan_repairs_from_other_hosts(cluster)
     assert "needs chunks of" in cluster.run(*export_step, source_host, check=False).stderr
     for host in sorted(hosts, key=lambda each: each == source_host):
         cluster.run(*export_step, host)
     start_from_backup(cluster.directory / "salvaged", target)
     is_intact = read_bytes(target, 0, 0, len(data)) == data
     assert is_intact
+
+
+def test_export_of_another_plan_keeps_the_chunks_of_a_destroyed_host(allocate_cluster):
+    hosts = reserve_hosts()
+    cluster = start_on_hosts(allocate_cluster(), hosts)
+    _, source_host, export_step = plan_repairs_from_other_hosts(cluster)
+    output_directory = cluster.directory / "salvaged"
+    other_hosts = [host for host in hosts if host != source_host]
+    for repair_host in other_hosts:
+        cluster.run(*export_step, repair_host)
+        if any(output_directory.glob("repair-*")):
+            break
+    (other_host,) = set(other_hosts) - {repair_host}
+    # The second plan takes the same chunk from the third host.
+    second_plan_path = cluster.directory / "second-plan"
+    cluster.run("salvage", "plan", cluster.directory / "summary", "--without", repair_host,
+                "--output", second_plan_path, "--accept-data-loss")
+    (output_directory / "backup.json").unlink()
+    cluster.run("salvage", "export", "--plan", second_plan_path, "--output", output_directory,
+                "--host", other_host)
+    (output_directory / "backup.json").unlink()
+    cluster.run(*export_step, source_host)
+    assert len(list(output_directory.glob("repair-0-*"))) == 2
 
 
 def test_intact_copy_without_direct_io_is_not_called_damaged(single_node, tmp_path):

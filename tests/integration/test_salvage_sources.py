@@ -7,7 +7,6 @@ import subprocess
 import time
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import MINITX, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from salvaged_clusters import list_data_directories, list_incomplete_nodes, start_from_backup
@@ -166,5 +165,4 @@ def test_replaced_replica_with_its_own_cluster_file_is_not_lossless(start_cluste
         shutil.rmtree(directory)
     cluster.cluster_file.write_text(old_file_text)
     report = cluster.run_json("salvage", "--dry-run")
-    with expect_known_bug("GX2", is_race=True):
-        assert not report["is_lossless"]
+    assert not report["is_lossless"]

@@ -13,7 +13,7 @@
 namespace minitx {
 namespace {
 
-// Each holds a file and two descriptors.
+// Each holds two files and three descriptors.
 constexpr size_t kMaxWriterCount = 64;
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "storage/checksum.h"
+#include "storage/journal_link.h"
 
 namespace minitx {
 namespace {
@@ -20,8 +21,6 @@ constexpr Duration kRetryDelay = 10s;
 constexpr Duration kRetirementTimeout = 500ms;
 // An empty frame then proves that the last entries were synced.
 constexpr Duration kIdleFrameDelay = 100ms;
-
-std::string format_file_id(uint64_t file_id) { return fmt::format("{:016x}", file_id); }
 
 }  // namespace
 
@@ -60,7 +59,8 @@ void JournalWriter::retain_entries(uint64_t grant_id, NodeId node_id, Position p
 }
 
 JournalOffer JournalWriter::create_offer() const {
-  return {path_prefix_ + format_file_id(file_id_), file_id_, ring_bytes_, get_synced_position()};
+  return {path_prefix_ + format_journal_suffix(file_id_), file_id_, ring_bytes_,
+          get_synced_position()};
 }
 
 JournalWriter::Position JournalWriter::append_entry(const JournalEntryHeader& header,
@@ -105,7 +105,7 @@ void JournalWriter::update_state() {
 void JournalWriter::start_file() {
   state_ = State::kPreparing;
   file_id_ = scheduler_.generate_random() | 1;
-  files_.create_file(path_prefix_, format_file_id(file_id_),
+  files_.create_file(path_prefix_, format_journal_suffix(file_id_),
                      [this](StatusOr<std::unique_ptr<File>> file) {
                        if (!file.ok()) return end_file(file.status());
                        file_ = *std::move(file);

@@ -8,7 +8,10 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
+#include <mutex>
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -28,6 +31,10 @@ constexpr size_t kReservedDescriptorCount = 16;
 constexpr Duration kMaxTimestampGranularity = 20ms;
 constexpr Duration kLockTimeout = 2s;
 constexpr Duration kLockRetryDelay = 2ms;
+// Follows the path of a shared file in that of its mirror.
+constexpr char kMirrorSuffix[] = ".mirror";
+// The interval between the checks of the link counts of ended shared files.
+constexpr Duration kLinkCheckInterval = 1s;
 
 // The last close of a removed file frees its blocks, which waits for the disk.
 void close_on_worker(WorkerPool& pool, DescriptorReserve& reserve, FileDescriptor descriptor) {
@@ -231,6 +238,26 @@ struct DirectoryCloser {
 };
 using DirectoryStream = std::unique_ptr<DIR, DirectoryCloser>;
 
+// Returns the paths that start with `path_prefix`. Unlike readdir, it leaves the descriptor of
+// their `directory` to the caller.
+StatusOr<std::vector<std::string>> list_paths(const FileDescriptor& directory,
+                                              const std::filesystem::path& path_prefix) {
+  const std::string name_prefix = path_prefix.filename();
+  std::vector<std::string> paths;
+  alignas(dirent64) std::array<char, 4 * kDiskBlockBytes> buffer;
+  while (const ssize_t size = getdents64(directory.get(), buffer.data(), buffer.size())) {
+    if (size < 0) return make_system_error("list", path_prefix.parent_path().native());
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
+      offset += entry->d_reclen;
+      if (std::string_view(entry->d_name).starts_with(name_prefix)) {
+        paths.push_back(path_prefix.parent_path() / entry->d_name);
+      }
+    }
+  }
+  return paths;
+}
+
 class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
  public:
   LinuxDisk(EventLoop& loop, std::string directory, DirectoryStream stream, OpenMode mode,
@@ -290,6 +317,33 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
   void link_file(const std::string& path, const std::string& name, DiskCallback callback) override {
     operations_.start_operation([=, this] { return link_own_file(path, name); },
                                 std::move(callback));
+  }
+
+  StatusOr<std::unique_ptr<File>> open_mirror(const std::string& path_prefix,
+                                              const std::string& suffix) override {
+    const std::string parent_path = get_parent_directory(path_prefix);
+    FileDescriptor parent = reserve_.open_at(AT_FDCWD, parent_path.c_str(), O_RDONLY | O_DIRECTORY);
+    if (!parent.is_open()) return make_open_error("open directory", parent_path);
+    MINITX_ASSIGN_OR_RETURN(const auto paths, list_paths(parent, path_prefix));
+    reserve_.close_file(std::move(parent));
+    struct stat directory_attributes {};
+    if (fstat(descriptor_, &directory_attributes) != 0)
+      return make_system_error("stat", directory_);
+    for (const std::string& path : paths) {
+      struct stat attributes {};
+      if (!path.ends_with(suffix + kMirrorSuffix)) continue;
+      FileDescriptor file =
+          reserve_.open_at(AT_FDCWD, path.c_str(), access_flag_ | O_DIRECT | O_NOFOLLOW);
+      if (!file.is_open() || fstat(file.get(), &attributes) != 0) {
+        return make_open_error("open for direct I/O", path);
+      }
+      if (attributes.st_uid != directory_attributes.st_uid && attributes.st_uid != geteuid())
+        continue;
+      return std::unique_ptr<File>(std::make_unique<LinuxFile>(
+          loop_, pool_, reserve_, nullptr, nullptr, path, std::move(file), attributes.st_size));
+    }
+    return make_error(StatusCode::kNotFound, "no such file: path={}*{}{}", path_prefix, suffix,
+                      kMirrorSuffix);
   }
 
   StatusOr<std::vector<std::string>> list_files() override {
@@ -434,63 +488,122 @@ class SharedFileResources : private EventLoop::CompletionQueue {
   EventLoop& loop_;
 };
 
+struct SharedFileDescriptors {
+  FileDescriptor file;
+  FileDescriptor mirror;
+};
+
 class SharedFile final : private SharedFileResources, public LinuxFile {
  public:
   SharedFile(EventLoop& loop, WorkerPool& pool, DescriptorReserve& reserve, const std::string& path,
-             FileDescriptor descriptor)
-      : SharedFileResources(loop, descriptor.get()),
-        LinuxFile(loop, pool, reserve, own_ring_.get(), nullptr, path, std::move(descriptor), 0),
-        remove_name_([&pool, path] { pool.submit_task([path] { unlink(path.c_str()); }); }) {}
-  ~SharedFile() override { remove_name_(); }
+             SharedFileDescriptors descriptors, Task on_ended)
+      : SharedFileResources(loop, descriptors.file.get()),
+        LinuxFile(loop, pool, reserve, own_ring_.get(), nullptr, path, std::move(descriptors.file),
+                  0),
+        mirror_(loop, pool, reserve, own_ring_.get(), nullptr, path + kMirrorSuffix,
+                std::move(descriptors.mirror), 0),
+        on_ended_(std::move(on_ended)) {}
+  ~SharedFile() override { on_ended_(); }
+
+  bool is_truncated_externally() const override {
+    return LinuxFile::is_truncated_externally() || mirror_.is_truncated_externally();
+  }
+
+  void write_and_sync(uint64_t offset, ByteView data, DiskCallback callback) override {
+    auto finish_write =
+        [first_status = std::make_shared<std::optional<Status>>(),
+         callback = std::make_shared<DiskCallback>(std::move(callback))](const Status& status) {
+          if (first_status->has_value()) return (*callback)(status.ok() ? **first_status : status);
+          *first_status = status;
+        };
+    LinuxFile::write_and_sync(offset, data, finish_write);
+    mirror_.write_and_sync(offset, data, std::move(finish_write));
+  }
 
  private:
-  Task remove_name_;
+  LinuxFile mirror_;
+  Task on_ended_;
 };
 
-StatusOr<FileDescriptor> replace_shared_file(const std::filesystem::path& path_prefix,
-                                             const std::string& suffix) {
-  const std::string directory = path_prefix.parent_path();
-  const std::string name_prefix = path_prefix.filename();
-  MINITX_ASSIGN_OR_RETURN(const FileDescriptor parent,
-                          open_own_file(AT_FDCWD, directory, O_PATH | O_DIRECTORY));
-  const int descriptor = open_path(".", O_RDONLY | O_DIRECTORY, 0, parent.get());
-  const DirectoryStream stream(descriptor < 0 ? nullptr : fdopendir(descriptor));
-  if (stream == nullptr) return make_system_error("open directory", directory);
-  while (const dirent* entry = readdir(stream.get())) {  // NOLINT(concurrency-mt-unsafe)
-    if (std::string_view(entry->d_name).starts_with(name_prefix)) {
-      unlinkat(descriptor, entry->d_name, 0);
-    }
+// Removes a shared file and its mirror, and returns true, unless a data directory links the file.
+bool remove_if_unlinked(const std::string& path) {
+  struct stat attributes {};
+  if (lstat(path.c_str(), &attributes) == 0 && S_ISREG(attributes.st_mode) &&
+      attributes.st_nlink > 1) {
+    return false;
   }
-  FileDescriptor file(
-      open_path(name_prefix + suffix, O_RDWR | O_CREAT | O_EXCL | O_DIRECT, 0600, descriptor));
-  if (!file.is_open()) return make_open_error("create", path_prefix.string() + suffix);
-  return file;
+  unlink((path + kMirrorSuffix).c_str());
+  unlink(path.c_str());
+  return true;
 }
 
 class LinuxSharedFileFactory final : public SharedFileFactory {
  public:
   explicit LinuxSharedFileFactory(EventLoop& loop) : loop_(loop) {}
+  ~LinuxSharedFileFactory() override { end_files({}); }
 
   void create_file(const std::string& path_prefix, const std::string& suffix,
                    Callback callback) override {
-    const auto descriptor = std::make_shared<FileDescriptor>();
+    const auto descriptors = std::make_shared<SharedFileDescriptors>();
+    const auto old_paths = std::make_shared<std::vector<std::string>>();
     operations_.start_operation(
-        [=]() -> Status {
-          MINITX_ASSIGN_OR_RETURN(*descriptor, replace_shared_file(path_prefix, suffix));
-          return {};
-        },
-        [=, this, callback = std::move(callback)](const Status& status) mutable {
+        [=] { return create_files(path_prefix, suffix, *descriptors, *old_paths); },
+        [=, this, path = path_prefix + suffix,
+         callback = std::move(callback)](const Status& status) mutable {
+          if (!status.ok() && descriptors->file.is_open()) old_paths->push_back(path);
+          end_files(std::move(*old_paths));
           if (!status.ok()) return callback(status);
-          callback(std::unique_ptr<File>(std::make_unique<SharedFile>(
-              loop_, pool_, reserve_, path_prefix + suffix, std::move(*descriptor))));
+          callback(std::unique_ptr<File>(
+              std::make_unique<SharedFile>(loop_, pool_, reserve_, path, std::move(*descriptors),
+                                           [this, path] { end_files({path}); })));
         });
   }
 
  private:
+  static Status create_files(const std::filesystem::path& path_prefix, const std::string& suffix,
+                             SharedFileDescriptors& descriptors,
+                             std::vector<std::string>& old_paths) {
+    MINITX_ASSIGN_OR_RETURN(
+        const FileDescriptor parent,
+        open_own_file(AT_FDCWD, path_prefix.parent_path(), O_RDONLY | O_DIRECTORY));
+    MINITX_ASSIGN_OR_RETURN(old_paths, list_paths(parent, path_prefix));
+    for (std::string& path : old_paths) {
+      if (path.ends_with(kMirrorSuffix)) path.resize(path.rfind(kMirrorSuffix));
+    }
+    const std::string name = path_prefix.filename().native() + suffix;
+    constexpr int kFlags = O_RDWR | O_CREAT | O_EXCL | O_DIRECT;
+    descriptors.file = FileDescriptor(open_path(name, kFlags, 0600, parent.get()));
+    if (descriptors.file.is_open()) {
+      descriptors.mirror =
+          FileDescriptor(open_path(name + kMirrorSuffix, kFlags, 0600, parent.get()));
+    }
+    if (descriptors.mirror.is_open() && fsync(parent.get()) == 0) return {};
+    return make_open_error("create", path_prefix.native() + suffix);
+  }
+
+  // Removes `paths` and the files that have ended before, as soon as no data directory links them.
+  void end_files(std::vector<std::string> paths) {
+    const auto has_linked_files = std::make_shared<bool>();
+    operations_.start_operation(
+        [this, has_linked_files, paths = std::move(paths)] {
+          const std::scoped_lock lock(mutex_);
+          ended_paths_.insert(paths.begin(), paths.end());
+          std::erase_if(ended_paths_, remove_if_unlinked);
+          *has_linked_files = !ended_paths_.empty();
+          return Status();
+        },
+        [this, has_linked_files](const Status&) {
+          if (*has_linked_files) timer_.start_after(kLinkCheckInterval, [this] { end_files({}); });
+        });
+  }
+
   EventLoop& loop_;
+  std::mutex mutex_;
+  std::set<std::string> ended_paths_;  // Only the workers access it.
   DescriptorReserve reserve_{0};
   WorkerPool pool_{kMaxDiskThreadCount};
   OperationGroup operations_{loop_, pool_};
+  Timer timer_{loop_};
 };
 
 Status lock_directory(int descriptor, const std::string& directory, OpenMode mode) {

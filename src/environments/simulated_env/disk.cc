@@ -256,6 +256,12 @@ class SimulatedDisk::MountedDisk final : public Disk {
     });
   }
 
+  // A simulated copy replaces a directory's files and writes into none, so no file has a mirror.
+  StatusOr<std::unique_ptr<File>> open_mirror(const std::string& path_prefix,
+                                              const std::string& suffix) override {
+    return make_missing_error(path_prefix + "*" + suffix);
+  }
+
   StatusOr<std::vector<std::string>> list_files() override { return disk_.list_files(); }
 
   bool has_file(const std::string& name) override { return disk_.files_.contains(name); }

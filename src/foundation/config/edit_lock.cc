@@ -27,6 +27,19 @@ bool try_lock(const FileDescriptor& file) {
   return attributes.st_nlink > 0;
 }
 
+// The file of a killed editor stays, and must not exclude the group that may write `directory`.
+void share_with_group(const FileDescriptor& directory, const FileDescriptor& file) {
+  struct stat directory_attributes {};
+  struct stat attributes {};
+  // Any other file may have been linked or renamed to this name.
+  if (fstat(directory.get(), &directory_attributes) == 0 && fstat(file.get(), &attributes) == 0 &&
+      (directory_attributes.st_mode & S_IWGRP) != 0 && attributes.st_nlink == 1 &&
+      attributes.st_size == 0 && S_ISREG(attributes.st_mode) &&
+      fchown(file.get(), -1, directory_attributes.st_gid) == 0) {
+    fchmod(file.get(), 0660);
+  }
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<EditLock>> EditLock::acquire(const std::string& edited_path) {
@@ -45,6 +58,7 @@ StatusOr<std::unique_ptr<EditLock>> EditLock::acquire(const std::string& edited_
     FileDescriptor file(
         open_path(name, O_RDWR | O_CREAT, 0600, parent.get(), DirectoryOwner::kParent));
     if (try_lock(file)) {
+      share_with_group(parent, file);
       return std::unique_ptr<EditLock>(new EditLock(std::move(parent), name, std::move(file)));
     }
     if ((errno != EWOULDBLOCK && errno != EACCES) || std::chrono::steady_clock::now() >= deadline) {

@@ -9,8 +9,9 @@
 
 namespace minitx {
 
-// Any user who can open a file or directory can lock it. So this locks a file of mode 0600 beside
-// the edited one, and removes it afterwards, because the next editor may be another user.
+// Any user who can open a file or directory can lock it. So this locks a file beside the edited
+// one, which only its owner and a group that may write the directory can open. It removes the file
+// afterwards, because the next editor may be another user.
 class EditLock {
  public:
   // Waits for at most 10 s.

@@ -72,6 +72,10 @@ class Disk {
   // The process's user must own that file and its directory. The new link count is durable.
   virtual void link_file(const std::string& path, const std::string& name,
                          DiskCallback callback) = 0;
+  // Opens the mirror of the shared file whose path starts with `path_prefix` and ends with
+  // `suffix`. Fails with kNotFound if there is none that belongs to the owner of this directory.
+  virtual StatusOr<std::unique_ptr<File>> open_mirror(const std::string& path_prefix,
+                                                      const std::string& suffix) = 0;
   // Returns the file names in ascending order.
   virtual StatusOr<std::vector<std::string>> list_files() = 0;
   // Unlike list_files, these two never wait for a concurrent create_file.
@@ -90,14 +94,19 @@ class Disk {
 };
 
 // Creates files outside the data directories, for Disk::link_file. No method waits for a disk.
+//
+// A copy over a data directory overwrites the files that it links. A shared file can therefore have
+// a mirror: a second file that nothing links, and that File::write_and_sync writes too. The
+// truncation of either file counts for File::is_truncated_externally.
 class SharedFileFactory {
  public:
   using Callback = absl::AnyInvocable<void(StatusOr<std::unique_ptr<File>>)>;
 
   virtual ~SharedFileFactory() = default;
-  // Removes every file whose path starts with `path_prefix`, and creates `path_prefix` + `suffix`.
-  // That name is not durable, and the file's destructor removes it. The factory must outlive the
-  // file. The callback runs unless the factory is destroyed first.
+  // Creates `path_prefix` + `suffix`, and ends every other file whose path starts with
+  // `path_prefix`. The file's destructor ends it too. An ended file and its mirror are removed once
+  // no data directory links it. The factory must outlive the file. The callback runs unless the
+  // factory is destroyed first.
   virtual void create_file(const std::string& path_prefix, const std::string& suffix,
                            Callback callback) = 0;
 };

@@ -154,6 +154,29 @@ Status check_restore_target(const Catalog& catalog, const ClusterConfig& config,
   return {};
 }
 
+Status add_missing_backup_id(const ClusterConfig& config, const ClusterProcess& replica) {
+  if (*replica.node_id >= config.restored_node_count ||
+      !std::filesystem::exists(replica.data_directory)) {
+    return {};
+  }
+  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  MINITX_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, replica.data_directory,
+                                                     OpenMode::kExisting, DirectoryOwner::kParent));
+  MINITX_ASSIGN_OR_RETURN(const uint64_t backup_id, read_backup_id(*disk, config.cluster_id));
+  // The replica itself reports a directory that it cannot use.
+  const StatusOr<ReplicaMetadata> metadata = read_metadata(*disk);
+  if (backup_id != 0 || !metadata.ok() || metadata->cluster_id != config.cluster_id ||
+      metadata->promised_ballot != 0 || !metadata->replica_state.empty()) {
+    return {};
+  }
+  const StatusOr<NodeReport> report = inspect_node_disk(*disk, InspectionDepth::kWithoutExtents);
+  if (!report.ok() || report->storage.last_lsn == 0) return {};
+  return BlockingWriter(*loop, *disk, make_wait_function(*loop))
+      .store_mirrored_value(
+          kRestoreSourceName,
+          encode(RestoreSource{config.cluster_id, report->failure_log_checksum | 1}));
+}
+
 Status restore_replicas(const std::string& backup_directory, const Catalog& catalog,
                         const RestorePlan& plan, ClusterId cluster_id,
                         std::span<const ClusterProcess> replicas,

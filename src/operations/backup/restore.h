@@ -22,4 +22,9 @@ Status restore_replicas(const std::string& backup_directory, const Catalog& cata
                         std::span<const ClusterProcess> replicas,
                         const ProgressCallbacks& progress);
 
+// The restore of release 0.3.0 or earlier stored no backup id. Before the first start of such a
+// `replica`, stores a checksum of its failure log as that id. All nodes of a backup have the same
+// failure log, and that of each later backup has a further marker.
+Status add_missing_backup_id(const ClusterConfig& config, const ClusterProcess& replica);
+
 }  // namespace minitx

@@ -9,6 +9,7 @@
 #include "node/node_state.h"
 #include "node/serving/request.h"
 #include "runtime/linux_disk.h"
+#include "storage/checksum.h"
 #include "storage/log.h"
 
 namespace minitx {
@@ -95,6 +96,8 @@ StatusOr<NodeReport> inspect_node_disk(Disk& disk, InspectionDepth depth) {
   report_votes(state, metadata->node_id, report);
   std::ranges::copy_if(state.get_failure_log().get_entries_after(0),
                        std::back_inserter(report.restore_markers), is_restore_marker);
+  report.failure_log_checksum =
+      compute_checksum(encode(copy_entries_after(state.get_failure_log(), 0)));
   const FailureEntry* entry = state.get_failure_log().find_latest_entry(metadata->node_id);
   report.ends_in_failover =
       entry == nullptr || entry->ballot < get_lsn_ballot(report.storage.last_lsn);

@@ -28,6 +28,7 @@ struct NodeReport {
   // The failure log lacks the entry of the last record's ballot.
   bool ends_in_failover = false;
   std::vector<FailureEntry> restore_markers;
+  uint64_t failure_log_checksum = 0;
 };
 
 // Verifies every checksum, and replays the log without keeping the image.

@@ -10,6 +10,7 @@
 #include "salvage/node_export.h"
 #include "salvage/report.h"
 #include "salvage/stored_copy.h"
+#include "storage/checksum.h"
 
 namespace minitx {
 namespace {
@@ -89,9 +90,11 @@ Status check_output_directory(const SalvagePlan& plan, const std::string& direct
 }
 
 // Holds the chunks of a repair whose source is on another host than the source of its node.
-std::string get_repair_directory(const std::string& output_directory, NodeId node_id,
-                                 size_t repair_index) {
-  return fmt::format("{}/repair-{}-{}", output_directory, node_id, repair_index);
+// Its name has a hash of the repair, so that the export of another plan never replaces it: its
+// source may have been destroyed since.
+std::string get_repair_directory(const std::string& output_directory, const NodePlan& repair_plan) {
+  return fmt::format("{}/repair-{}-{:016x}", output_directory, repair_plan.node_id,
+                     compute_checksum(encode(repair_plan)));
 }
 
 // Adds the directory from which the image reads to `disks`.
@@ -106,8 +109,7 @@ StatusOr<std::unique_ptr<SalvagedImage>> load_repair_image(
     return SalvagedImage::load(plan, disks.back().get());
   }
   StatusOr<std::unique_ptr<Disk>> disk =
-      open_disk(loop, get_repair_directory(output_directory, node.node_id, repair_index),
-                OpenMode::kReadOnly);
+      open_disk(loop, get_repair_directory(output_directory, plan), OpenMode::kReadOnly);
   auto image =
       disk.ok() ? load_exported_image(plan, *disks.emplace_back(*std::move(disk))) : disk.status();
   if (image.ok()) return image;
@@ -150,10 +152,10 @@ std::vector<ExportJob> list_repair_jobs(const SalvagePlan& plan,
   std::vector<ExportJob> jobs;
   for (const NodePlan& node : plan.nodes) {
     if (find_process(processes, node.source_address) != nullptr) continue;
-    for (size_t index = 0; index < node.repairs.size(); ++index) {
-      if (find_process(processes, node.repairs[index].source_address) == nullptr) continue;
-      jobs.push_back({make_repair_plan(node, node.repairs[index]),
-                      get_repair_directory(output_directory, node.node_id, index)});
+    for (const ChunkRepair& repair : node.repairs) {
+      if (find_process(processes, repair.source_address) == nullptr) continue;
+      const NodePlan repair_plan = make_repair_plan(node, repair);
+      jobs.push_back({repair_plan, get_repair_directory(output_directory, repair_plan)});
     }
   }
   return jobs;

@@ -227,6 +227,22 @@ bool is_persisted_lsn_final(NodeId node_id, const MergedEvidence& merged, bool u
   return count > 0 && intersects_every_majority(count, store_count);
 }
 
+// The other replicas sync a replacement, and the managers store it. The old replica may not know
+// it.
+bool is_membership_current(const NodeEvidence& node, const MergedEvidence& merged, bool uses_etcd) {
+  const size_t replica_count = std::ranges::count_if(node.sources, [&](const auto* source) {
+    return node.find_replica_index(*source) && source->copy.fingerprint != 0;
+  });
+  const size_t store_count =
+      std::ranges::count_if(merged.sources_by_address, [&](const auto& item) {
+        return !item.second->finished_ballots.empty() &&
+               (uses_etcd || std::ranges::count(merged.manager_addresses, item.first) != 0);
+      });
+  return replica_count >= get_majority_count(node.config.replicas.size()) ||
+         (store_count > 0 &&
+          intersects_every_majority(store_count, uses_etcd ? 1 : merged.manager_addresses.size()));
+}
+
 Status check_known_node(NodeId node_id, const MergedEvidence& merged) {
   if (node_id < merged.nodes.size()) return {};
   return make_error(StatusCode::kInvalidArgument,
@@ -283,6 +299,8 @@ StatusOr<MergedEvidence> merge_summaries(const ClusterConfig& config,
     add_majority_records(node_id, merged);
     merged.nodes[node_id].is_persisted_lsn_final =
         is_persisted_lsn_final(node_id, merged, !config.etcd_endpoints.empty());
+    merged.nodes[node_id].is_membership_current =
+        is_membership_current(merged.nodes[node_id], merged, !config.etcd_endpoints.empty());
   }
   return merged;
 }

@@ -24,6 +24,8 @@ struct NodeEvidence {
   bool is_persisted_lsn_final = false;
   // No stored membership has these addresses, so they may have replaced the replicas in `config`.
   std::set<std::string> unknown_addresses;
+  // The sources would know of a decided replacement of a replica in `config`.
+  bool is_membership_current = false;
 
   // Returns std::nullopt if `source` is no member, and so counts toward no quorum.
   std::optional<size_t> find_replica_index(const SourceSummary& source) const;

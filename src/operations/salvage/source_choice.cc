@@ -285,6 +285,13 @@ class SourceChooser {
     if (!chosen.damaged_ranges.empty()) {
       problems.emplace_back("the checkpoint is damaged, so some ranges hold zeros or old bytes");
     }
+    if (problems.empty() && !node_.is_membership_current &&
+        is_rule_enabled(SafetyRule::kSalvageQuorum)) {
+      problems.push_back(fmt::format(
+          "the copies may have been replaced, since neither a majority of them nor half of the "
+          "managers survive: replica_count={}",
+          node_.config.replicas.size()));
+    }
     if (!problems.empty()) add_failure_entry_doubts(chosen, problems);
     return problems;
   }

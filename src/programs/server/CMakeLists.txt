@@ -1,3 +1,3 @@
-minitx_add_module(server DEPENDS minitx_administration minitx_etcd minitx_host_journal minitx_manager
-  minitx_proxy minitx_replica
+minitx_add_module(server DEPENDS minitx_administration minitx_backup minitx_etcd minitx_host_journal
+  minitx_manager minitx_proxy minitx_replica
   TEST_DEPENDS minitx_simulated_env)

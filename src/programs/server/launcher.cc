@@ -16,7 +16,6 @@
 #include <fstream>
 #include <thread>
 
-#include "administration/administration_client.h"
 #include "base/errors.h"
 #include "config/files.h"
 #include "config/units.h"
@@ -89,42 +88,33 @@ bool is_proxy_of_owner(const ClusterConfig& config, pid_t pid) {
 
 struct StopTarget {
   std::string name;
-  FileDescriptor descriptor;  // A pidfd.
-  // The node id and the address, if the process is a replica.
-  std::optional<std::pair<NodeId, std::string>> replica;
+  FileDescriptor descriptor;                // A pidfd.
+  const ClusterProcess* process = nullptr;  // Null for the proxy.
   Clock::time_point deadline;
-  bool has_reported_repair = false;
+  // The highest result of find_stop_count, or 1. A higher value reports a repair.
+  off_t stop_count = 1;
 };
 
 // A replica that repairs its files may have the only intact copy in memory. It exits by itself if
 // the repair stalls; see ReplicaCore::schedule_exit_timeout.
-void extend_repair_deadlines(const ClusterConfig& config, std::span<StopTarget* const> targets) {
-  std::vector<StopTarget*> polled_targets;
-  std::vector<std::pair<NodeId, std::string>> replicas;
+void extend_repair_deadlines(std::span<StopTarget* const> targets) {
   for (StopTarget* target : targets) {
-    if (!target->replica) continue;
-    polled_targets.push_back(target);
-    replicas.push_back(*target->replica);
-  }
-  if (replicas.empty()) return;
-  const auto client = AdministrationClient::create(config);
-  if (!client.ok()) return;
-  const std::vector<ReplicaStatus> statuses = (*client)->poll_replicas(replicas);
-  for (size_t index = 0; index < statuses.size(); ++index) {
-    if (!statuses[index].problem.ends_with(kRepairProblem)) continue;
-    StopTarget& target = *polled_targets[index];
-    target.deadline = std::max(target.deadline, Clock::now() + kRepairReportTimeout);
-    if (std::exchange(target.has_reported_repair, true)) continue;
-    fmt::print(stderr, "waiting; {} is {}\n", target.name, kRepairProblem);
+    const off_t count = target->process ? find_stop_count(*target->process) : 0;
+    if (count <= target->stop_count) continue;
+    target->deadline = std::max(target->deadline, Clock::now() + kRepairReportTimeout);
+    if (std::exchange(target->stop_count, count) != 1) continue;
+    fmt::print(stderr, "waiting; {} is verifying its files, or {}\n", target->name, kRepairProblem);
   }
 }
 
-StatusOr<size_t> stop_targets(const ClusterConfig& config, std::span<StopTarget> targets,
-                              int signal_number, Duration timeout) {
+StatusOr<size_t> stop_targets(std::span<StopTarget> targets, int signal_number, Duration timeout) {
   std::vector<StopTarget*> running_targets;
   for (StopTarget& target : targets) {
+    // A second signal would interrupt a graceful stop.
+    const bool is_stopping =
+        signal_number != SIGKILL && target.process && find_stop_count(*target.process) > 0;
     // A paused process handles the signal only after SIGCONT.
-    if (!send_signal(target.descriptor, signal_number) ||
+    if ((!is_stopping && !send_signal(target.descriptor, signal_number)) ||
         !send_signal(target.descriptor, SIGCONT)) {
       return make_system_error("signal", target.name);
     }
@@ -137,7 +127,7 @@ StatusOr<size_t> stop_targets(const ClusterConfig& config, std::span<StopTarget>
     std::erase_if(running_targets, [&](const StopTarget* target) {
       return wait_for_exit(target->descriptor, std::min(poll_time, target->deadline));
     });
-    if (signal_number != SIGKILL) extend_repair_deadlines(config, running_targets);
+    if (signal_number != SIGKILL) extend_repair_deadlines(running_targets);
     std::erase_if(running_targets, [&](const StopTarget* target) {
       if (wait_for_exit(target->descriptor, Clock::now())) return true;
       if (Clock::now() < target->deadline) return false;
@@ -275,10 +265,9 @@ StatusOr<size_t> stop_processes(const ClusterConfig& config,
   for (const ClusterProcess& process : processes) {
     MINITX_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_process(config, process));
     if (!descriptor.is_open()) continue;
-    targets.push_back({process.get_name(), std::move(descriptor)});
-    if (!process.is_manager()) targets.back().replica.emplace(*process.node_id, process.address);
+    targets.push_back({process.get_name(), std::move(descriptor), &process});
   }
-  return stop_targets(config, targets, signal_number, timeout);
+  return stop_targets(targets, signal_number, timeout);
 }
 
 Status stop_proxy(const ClusterConfig& config, int signal_number, Duration timeout) {
@@ -295,7 +284,7 @@ Status stop_proxy(const ClusterConfig& config, int signal_number, Duration timeo
         "directory of that user: pid={} user_id={}; stop it with kill",
         *pid, config.owner_id);
   }
-  return stop_targets(config, {&target, 1}, signal_number, timeout).status();
+  return stop_targets({&target, 1}, signal_number, timeout).status();
 }
 
 }  // namespace minitx

@@ -37,9 +37,13 @@ off_t get_lock_length(const ClusterProcess& process) {
   return static_cast<off_t>(process.cluster_id >> 2) + 1;
 }
 
+// Leaves a gap after the longest process lock, since the kernel merges adjacent locks.
+constexpr off_t kStopLockOffset = (off_t{1} << 62) + 1;
+
 // Returns a lock that conflicts with one of `type`.
-std::optional<struct flock> find_lock(const FileDescriptor& file, int16_t type) {
-  struct flock lock = {.l_type = type};
+std::optional<struct flock> find_lock(const FileDescriptor& file, int16_t type, off_t offset = 0,
+                                      off_t length = kStopLockOffset) {
+  struct flock lock = {.l_type = type, .l_start = offset, .l_len = length};
   if (fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
   return lock;
 }
@@ -93,6 +97,17 @@ std::optional<pid_t> find_process_id(const ClusterProcess& process) {
   const bool is_server =
       lock->l_len == 0 ? is_minitx_process(lock->l_pid) : lock->l_len == get_lock_length(process);
   return is_server ? std::optional(lock->l_pid) : std::nullopt;
+}
+
+void publish_stop_count(const FileDescriptor& process_lock, off_t stop_count) {
+  const struct flock lock = {.l_type = F_WRLCK, .l_start = kStopLockOffset, .l_len = stop_count};
+  fcntl(process_lock.get(), F_SETLK, &lock);
+}
+
+off_t find_stop_count(const ClusterProcess& process) {
+  const FileDescriptor file(open_path(get_lock_path(process), O_RDONLY | O_NONBLOCK));
+  const std::optional<struct flock> lock = find_lock(file, F_RDLCK, kStopLockOffset, 1);
+  return lock ? lock->l_len : 0;
 }
 
 StatusOr<FileDescriptor> open_process(const ClusterConfig& config, const ClusterProcess& process) {

@@ -29,6 +29,12 @@ StatusOr<FileDescriptor> acquire_process_lock(const ClusterProcess& process);
 // closing any descriptor of the file releases its lock.
 std::optional<pid_t> find_process_id(const ClusterProcess& process);
 
+// A stopping server holds a second lock, which needs neither a connection nor disk space. Its
+// length is the stop count: at least 1, and growing while a replica verifies or repairs its files.
+void publish_stop_count(const FileDescriptor& process_lock, off_t stop_count);
+// Returns 0 if the process is not stopping.
+off_t find_stop_count(const ClusterProcess& process);
+
 // Returns a pidfd, which keeps referring to this very process, or a closed descriptor if `process`
 // is not running. Fails if the owner of `config` could make root signal another user's process.
 StatusOr<FileDescriptor> open_process(const ClusterConfig& config, const ClusterProcess& process);

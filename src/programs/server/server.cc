@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <csignal>
 
+#include "backup/restore.h"
 #include "base/errors.h"
 #include "config/units.h"
+#include "control/repair_problem.h"
 #include "etcd/etcd_state_store.h"
 #include "manager/file_state_store.h"
 #include "manager/manager.h"
@@ -27,6 +29,7 @@ namespace minitx {
 namespace {
 
 constexpr size_t kFormatBatchSize = 32;
+constexpr Duration kRepairReportInterval = 100ms;
 
 ReplicaOptions get_replica_options(const Settings& settings) {
   ReplicaOptions options;
@@ -61,6 +64,7 @@ class Server {
     MINITX_ASSIGN_OR_RETURN(lock_, acquire_process_lock(process_));
     MINITX_RETURN_IF_ERROR(check_no_tombstone(process_));
     protect_data_directory(process_);
+    if (!process_.is_manager()) MINITX_RETURN_IF_ERROR(add_missing_backup_id(config_, process_));
     MINITX_ASSIGN_OR_RETURN(
         disk_, open_disk(*loop_, process_.data_directory, OpenMode::kCreateIfMissing,
                          DirectoryOwner::kParent, [this] { return may_recreate_directory(); }));
@@ -110,8 +114,12 @@ class Server {
   void handle_signal(int signal_number) {
     spdlog::info("stopping on signal {}", signal_number);
     if (std::exchange(is_stopping_, true)) {
-      stop_loop({StatusCode::kAborted, "a second signal interrupted the graceful stop"});
-    } else if (process_.is_manager()) {
+      if (is_repairing())
+        return spdlog::warn("only SIGKILL ends a replica that is {}", kRepairProblem);
+      return stop_loop({StatusCode::kAborted, "a second signal interrupted the graceful stop"});
+    }
+    publish_stop_count(lock_, 1);
+    if (process_.is_manager()) {
       manager_->stop([this] { stop_loop({}); });
     } else {
       replica_->stop([this] {
@@ -119,7 +127,21 @@ class Server {
         stop_loop({StatusCode::kUnavailable,
                    "stopped, but the other replicas do not serve, or the disk is full or stalled"});
       });
+      repair_timer_.emplace(*loop_);
+      report_repair(2);
     }
+  }
+
+  // The replica's memory may then hold the only intact copy.
+  bool is_repairing() const {
+    return replica_ != nullptr && replica_->get_status().problem.ends_with(kRepairProblem);
+  }
+
+  // Keeps `minitx down` from killing the replica.
+  void report_repair(off_t stop_count) {
+    if (is_repairing()) publish_stop_count(lock_, stop_count);
+    repair_timer_->start_after(kRepairReportInterval,
+                               [this, stop_count] { report_repair(stop_count + 1); });
   }
 
   void stop_loop(Status status) {
@@ -141,6 +163,7 @@ class Server {
   std::unique_ptr<StateStore> store_;
   std::unique_ptr<Manager> manager_;
   std::unique_ptr<Replica> replica_;
+  std::optional<Timer> repair_timer_;
 };
 
 StatusOr<size_t> format_batch(ClusterId cluster_id, std::span<const ClusterProcess> processes) {

@@ -10,7 +10,7 @@
 namespace minitx {
 
 // Runs `process` on the calling thread until a fatal error, or until SIGTERM or SIGINT has stopped
-// it gracefully. A second signal stops it at once.
+// it gracefully. A second signal stops it at once, unless it is repairing its files.
 Status run_server(const ClusterConfig& config, const ClusterProcess& process);
 
 // Prepares the data directories of the replicas among `processes` for their nodes' first start.

@@ -53,6 +53,7 @@ struct NodeFaults {
     });
   }
   bool has_half_of_disks() const { return 2 * count_surviving_disks() >= replicas.size(); }
+  bool has_majority_of_disks() const { return 2 * count_surviving_disks() > replicas.size(); }
   bool has_half_running() const { return 2 * count_disks(kNone) >= replicas.size(); }
   bool has_restart_quorum() const {
     return count_disks(kAbsent) + count_disks(kDestroyed) == 0
@@ -95,9 +96,11 @@ class DiskLoss : FaultScript {
         fault->host->get_disk().restore_snapshot();
       }
     }
-    const SalvageRequest salvage{
-        .must_be_lossless = std::ranges::all_of(nodes_, &NodeFaults::has_half_of_disks),
-        .copy_time = copy_time};
+    // Without the managers, exactly half of the disks might be those of replaced replicas.
+    const auto is_sufficient =
+        loses_manager_state_ ? &NodeFaults::has_majority_of_disks : &NodeFaults::has_half_of_disks;
+    const SalvageRequest salvage{.must_be_lossless = std::ranges::all_of(nodes_, is_sufficient),
+                                 .copy_time = copy_time};
     state_.report_violation(check_salvage(state_, cluster_, salvage));
     for (const DiskFault kind : {kNone, kEmpty, kReverted}) start_hosts(select_hosts(kind));
     check_restart();

@@ -97,6 +97,13 @@ void MembershipFile::rewrite_removed_copies(Task on_synced) {
   });
 }
 
+void MembershipFile::rewrite_invalid_copies(Task on_synced) {
+  if (!file_) return on_synced();
+  file_->verify_copies([this, on_synced = std::move(on_synced)]() mutable {
+    rewrite_removed_copies(std::move(on_synced));
+  });
+}
+
 void MembershipFile::schedule_file_check() {
   file_check_timer_.start_after(context_.options.scrub_interval, [this] {
     rewrite_removed_copies([this] { schedule_file_check(); });

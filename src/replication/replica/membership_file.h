@@ -49,6 +49,8 @@ class MembershipFile final : private FailureOnlyStorageHandler {
                         Task on_synced);
   // Runs `on_synced` once both copies are durable, possibly inside this call.
   void rewrite_removed_copies(Task on_synced);
+  // Likewise, but reads the copies first, and also rewrites one that lacks the latest value.
+  void rewrite_invalid_copies(Task on_synced);
 
  private:
   void handle_storage_failure(const Status& failure) override { on_failure_(failure); }

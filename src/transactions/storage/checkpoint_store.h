@@ -35,6 +35,9 @@ class CheckpointStore {
   void wait_until_durable(Task task) { manifest_file_.wait_until_durable(std::move(task)); }
   const Manifest& get_manifest() const { return manifest_; }
   bool has_removed_manifest_copy() const { return manifest_file_.has_removed_copy(); }
+  void verify_manifest_copies(Task on_verified) {
+    manifest_file_.verify_copies(std::move(on_verified));
+  }
 
   // Returns an extent for `runs` in free space.
   Extent allocate_extent(ByteView runs);

@@ -41,19 +41,45 @@ Status open_journal(Disk& disk, const std::string& name, const JournalReference&
                     std::unique_ptr<File>& file) {
   auto result = disk.open_file(name, OpenMode::kExisting);
   if (!result.ok() && result.status().code() != StatusCode::kNotFound) return result.status();
-  if (!result.ok() || !reference.has_valid_size() || (*result)->get_size() < reference.ring_bytes) {
+  if (!result.ok() || !reference.has_valid_size()) {
     return make_damage_error(disk, result.ok() ? name : format_name_prefix(reference) + "*", 0,
-                             "the file is missing or truncated");
+                             "the file is missing, or its reference is invalid");
   }
   file = *std::move(result);
   return {};
 }
 
-StatusOr<Bytes> extract_batches(const Disk& disk, const std::string& name, ByteView ring,
-                                const JournalReference& reference, Lsn last_lsn) {
-  StatusOr<Bytes> batches = extract_journal_batches(ring, reference, last_lsn);
-  if (batches.ok()) return batches;
-  return make_damage_error(disk, name, 0, batches.status().message());
+StatusOr<std::unique_ptr<File>> open_mirror(Disk& disk, const JournalReference& reference) {
+  return disk.open_mirror(get_journal_path_prefix(disk.get_directory()),
+                          format_journal_suffix(reference.file_id));
+}
+
+Status check_size(const Disk& disk, const std::string& name, const File& file,
+                  const JournalReference& reference) {
+  if (file.get_size() >= reference.ring_bytes) return {};
+  return make_damage_error(disk, name, 0, "the file is truncated");
+}
+
+// Both files have every acknowledged batch unless one is damaged or old, so the longer result wins.
+StatusOr<Bytes> extract_batches(const Disk& disk, const std::string& name, const JournalRing& ring,
+                                const JournalRing& mirror_ring, const JournalReference& reference,
+                                Lsn last_lsn) {
+  const auto extract = [&](const JournalRing& source) -> StatusOr<Bytes> {
+    MINITX_RETURN_IF_ERROR(source.status);
+    StatusOr<Bytes> batches =
+        extract_journal_batches(source.contents.get_view(), reference, last_lsn);
+    if (batches.ok()) return batches;
+    return make_damage_error(disk, name, 0, batches.status().message());
+  };
+  StatusOr<Bytes> batches = extract(ring);
+  StatusOr<Bytes> mirror_batches = extract(mirror_ring);
+  if (!mirror_batches.ok() || (batches.ok() && batches->size() >= mirror_batches->size())) {
+    return batches;
+  }
+  if (!batches.ok()) {
+    spdlog::warn("the mirror of the host journal is used: {}", batches.status().message());
+  }
+  return mirror_batches;
 }
 
 }  // namespace
@@ -62,15 +88,26 @@ std::string get_journal_path_prefix(const std::string& data_directory) {
   return fmt::format("{}/{}-", get_parent_directory(data_directory), kJournalLinkName);
 }
 
+std::string format_journal_suffix(uint64_t file_id) { return fmt::format("{:016x}", file_id); }
+
 StatusOr<Bytes> read_journal_batches(Disk& disk, const JournalReference& reference, Lsn last_lsn) {
   MINITX_ASSIGN_OR_RETURN(const auto names, list_link_names(disk));
   const std::string name = select_link_name(names, reference);
   std::unique_ptr<File> file;
   MINITX_RETURN_IF_ERROR(open_journal(disk, name, reference, file));
-  AlignedBuffer ring;
-  MINITX_RETURN_IF_ERROR(
-      convert_read_error(file->read_blocking(0, ring.reset(reference.ring_bytes))));
-  return extract_batches(disk, name, ring.get_view(), reference, last_lsn);
+  const auto read_ring = [&](File& source, JournalRing& ring) {
+    ring.status = check_size(disk, name, source, reference);
+    if (!ring.status.ok()) return;
+    ring.status =
+        convert_read_error(source.read_blocking(0, ring.contents.reset(reference.ring_bytes)));
+  };
+  JournalRing ring;
+  read_ring(*file, ring);
+  const auto mirror = open_mirror(disk, reference);
+  if (mirror.status().code() == StatusCode::kResourceExhausted) return mirror.status();
+  JournalRing mirror_ring{mirror.status()};
+  if (mirror.ok()) read_ring(**mirror, mirror_ring);
+  return extract_batches(disk, name, ring, mirror_ring, reference, last_lsn);
 }
 
 Status JournalLink::restore(const JournalReference& reference) {
@@ -106,7 +143,8 @@ void JournalLink::attach(const std::string& path, const JournalReference& refere
 }
 
 void JournalLink::sync_link(const JournalReference& reference) {
-  const Status status = open_journal(context_.disk, name_, reference, file_);
+  Status status = open_journal(context_.disk, name_, reference, file_);
+  if (status.ok()) status = check_size(context_.disk, name_, *file_, reference);
   if (!status.ok()) return finish_attachment(status);
   context_.disk.sync_directory(continue_attachment([this, reference] {
     reference_ = reference;
@@ -144,21 +182,44 @@ void JournalLink::recover(DiskCallback callback) {
     const Status status = open_journal(context_.disk, name_, reference_, file_);
     if (!status.ok()) return callback(status);
   }
-  auto read_ring = [this, callback = std::move(callback)](const Status& status) mutable {
+  read_ring(*file_, ring_, [this, callback = std::move(callback)](const Status& status) mutable {
+    status.ok() ? recover_mirror(std::move(callback)) : callback(status);
+  });
+}
+
+void JournalLink::recover_mirror(DiskCallback callback) {
+  auto mirror = open_mirror(context_.disk, reference_);
+  if (!mirror.ok()) {
+    mirror_ring_.status = mirror.status();
+    const bool is_transient = mirror.status().code() == StatusCode::kResourceExhausted;
+    return callback(is_transient ? mirror.status() : ring_.status);
+  }
+  mirror_file_ = *std::move(mirror);
+  read_ring(*mirror_file_, mirror_ring_, std::move(callback));
+}
+
+void JournalLink::read_ring(File& file, JournalRing& ring, DiskCallback callback) {
+  ring.status = check_size(context_.disk, name_, file, reference_);
+  if (!ring.status.ok()) return callback({});
+  auto read_file = [this, &file, &ring,
+                    callback = std::move(callback)](const Status& status) mutable {
     if (!status.ok()) return callback(status);
-    file_->read(0, ring_.reset(reference_.ring_bytes),
-                [callback = std::move(callback)](const Status& result) mutable {
-                  callback(convert_read_error(result));
-                });
+    file.read(0, ring.contents.reset(reference_.ring_bytes),
+              [&ring, callback = std::move(callback)](const Status& result) mutable {
+                ring.status = convert_read_error(result);
+                callback(ring.status.code() == StatusCode::kCorruption ? Status() : result);
+              });
   };
-  if (!is_rule_enabled(SafetyRule::kJournalSeal)) return read_ring({});
-  file_->truncate(reference_.ring_bytes, std::move(read_ring));
+  if (!is_rule_enabled(SafetyRule::kJournalSeal)) return read_file({});
+  file.truncate(reference_.ring_bytes, std::move(read_file));
 }
 
 StatusOr<Bytes> JournalLink::take_batches(Lsn last_lsn) {
   StatusOr<Bytes> batches =
-      extract_batches(context_.disk, name_, ring_.get_view(), reference_, last_lsn);
-  ring_.clear(0);
+      extract_batches(context_.disk, name_, ring_, mirror_ring_, reference_, last_lsn);
+  mirror_file_.reset();
+  ring_.contents.clear(0);
+  mirror_ring_.contents.clear(0);
   if (batches.ok() && !batches->empty()) {
     spdlog::info("records are recovered from the host journal: after_lsn={:#x} batch_bytes={}",
                  last_lsn, batches->size());
@@ -197,6 +258,7 @@ void JournalLink::remove_file() {
     if (context_.disk.has_file(name)) std::ignore = context_.disk.remove_file(name);
   }
   file_.reset();
+  mirror_file_.reset();
   state_ = State::kAbsent;
 }
 

@@ -5,7 +5,9 @@
 // before the first acknowledgment until the log has synced the last, so a missing link is damage.
 //
 // Other replicas link the same file, so an earlier copy of this directory must not overwrite it.
-// The link's name therefore has the grant id and a serial number, which grows with time.
+// The link's name therefore has the grant id and a serial number, which grows with time. A
+// copy that is recent enough still does, so a recovery also reads the mirror of the file, which no
+// data directory links.
 #pragma once
 
 #include <memory>
@@ -22,6 +24,15 @@ inline constexpr const char* kJournalLinkName = "host.journal";
 
 // Starts the path of each journal that `data_directory` may link.
 std::string get_journal_path_prefix(const std::string& data_directory);
+
+// Ends the path of the journal with `file_id`.
+std::string format_journal_suffix(uint64_t file_id);
+
+// The contents of the linked file or of its mirror.
+struct JournalRing {
+  Status status;
+  AlignedBuffer contents;
+};
 
 // Like JournalLink::recover and take_batches, for a stopped replica. Changes no file. Blocks.
 StatusOr<Bytes> read_journal_batches(Disk& disk, const JournalReference& reference, Lsn last_lsn);
@@ -71,6 +82,9 @@ class JournalLink {
   DiskCallback continue_attachment(Task next_step);
   void sync_link(const JournalReference& reference);
   void finish_attachment(const Status& status);
+  // Seals `file` and reads it into `ring`. Only an error other than damage goes to `callback`.
+  void read_ring(File& file, JournalRing& ring, DiskCallback callback);
+  void recover_mirror(DiskCallback callback);
   void remove_if_obsolete();
   void remove_file();
 
@@ -86,7 +100,9 @@ class JournalLink {
   Task on_removed_;
   Lsn required_lsn_ = 0;
   Lsn synced_lsn_ = 0;
-  AlignedBuffer ring_;
+  JournalRing ring_;
+  JournalRing mirror_ring_;
+  std::unique_ptr<File> mirror_file_;
   // Stays open, so that a running replica does not depend on the name.
   std::unique_ptr<File> file_;
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

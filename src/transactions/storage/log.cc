@@ -184,6 +184,21 @@ void Log::check_files() {
   }
 }
 
+void Log::verify_segments(const LogAnchor& anchor) {
+  const std::deque<LogSegment>& segments = index_.get_segments();
+  if (segments.empty() || is_damaged()) return;
+  const uint64_t sequence = segments.back().sequence;
+  const StatusOr<LogScan> scan =
+      scan_log(context_.disk, anchor, {log_id_, sequence}, context_.options.step_bytes);
+  Status damage = scan.status();
+  if (scan.ok() && scan->index.get_end_lsn() < get_synced_lsn()) {
+    damage = make_damage_error(context_.disk, segments.back().file_name, 0,
+                               fmt::format("the log ends at lsn={}, but synced_lsn={}",
+                                           scan->index.get_end_lsn(), get_synced_lsn()));
+  }
+  if (damage.code() == StatusCode::kCorruption) mark_damaged(sequence, get_synced_lsn(), damage);
+}
+
 void Log::mark_damaged(uint64_t sequence, Lsn last_lsn, const Status& damage) {
   spdlog::warn("a checkpoint replaces the log up to lsn={:#x}: {}", last_lsn, damage.message());
   damaged_sequence_ = std::max(damaged_sequence_, sequence);
@@ -233,7 +248,7 @@ void Log::start_write() {
   });
   if (sync_barrier_ && sync_barrier_->lsn <= last_lsn_) {
     queue_.push(std::move(sync_barrier_->operation));
-    sync_barrier_.reset();
+    queue_.push_task([this] { sync_barrier_.reset(); });
   }
   queue_.push_task([this, start_time = context_.scheduler.get_time()] {
     context_.background_allowance.record_log_sync(written_frame_.get_size(),

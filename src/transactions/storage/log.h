@@ -107,6 +107,8 @@ class Log {
   }
   // Marks the log as damaged if a restart lacks a file. Each write does so too.
   void check_files();
+  // Marks the log as damaged unless a restart from `anchor` would read every synced record. Blocks.
+  void verify_segments(const LogAnchor& anchor);
   // Returns whether damage has been found in a segment that a restart needs.
   bool is_damaged() const { return damaged_sequence_ >= first_segment_sequence_; }
   // Returns whether a checkpoint would now make the damaged segments obsolete.

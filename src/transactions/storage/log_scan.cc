@@ -132,7 +132,11 @@ class LogScanner {
       live_segments_.push_back(std::move(segment));
       return {};
     }
-    if (header || is_segment_name(name)) scan_.free_segments.push_back(std::move(segment));
+    if (block.get_size() == 0) {
+      scan_.unreadable_file_names.push_back(name);
+    } else if (header || is_segment_name(name)) {
+      scan_.free_segments.push_back(std::move(segment));
+    }
     if (header) return {};
     if (block.get_size() == 0 || block.get_view().find_first_not_of('\0') != ByteView::npos) {
       invalid_file_name_ = name;

@@ -56,6 +56,9 @@ struct LogScan {
   std::vector<LogSegment> free_segments;
   // A file whose first frame is torn, or empty. It must be removed before its sequence is reused.
   std::string torn_file_name;
+  // The segments whose first block is unreadable. They must be removed likewise, since a later scan
+  // might read a frame there.
+  std::vector<std::string> unreadable_file_names;
   // Lacks the frames that end at or before the checkpoint.
   SpanCache span_cache;
   // The names of all segments in the directory, including those of other logs.

@@ -156,8 +156,20 @@ MirroredFile::MirroredFile(StorageContext& context, std::string name, const Mirr
 }
 
 bool MirroredFile::is_copy_removed(size_t index) const {
-  return copies_[index] &&
-         (copies_[index]->is_removed() || !disk_.has_file(get_copy_name(name_, index)));
+  return copies_[index] && (is_invalid_[index] || copies_[index]->is_removed() ||
+                            !disk_.has_file(get_copy_name(name_, index)));
+}
+
+void MirroredFile::verify_copies(Task on_verified) {
+  queue_.push_task([this, generation = generation_] {
+    for (size_t index = 0; index < copies_.size(); ++index) {
+      const StatusOr<MirroredValue> copy = read_copy(disk_, get_copy_name(name_, index));
+      // A lack of descriptors says nothing about the data.
+      is_invalid_[index] = copy.ok() ? copy->generation != generation
+                                     : copy.status().code() != StatusCode::kResourceExhausted;
+    }
+  });
+  queue_.push_task(std::move(on_verified));
 }
 
 void MirroredFile::store(Bytes payload) {
@@ -211,6 +223,7 @@ void MirroredFile::push_writes() {
 
 void MirroredFile::push_write(size_t copy_index) {
   const bool is_new = !std::exchange(is_created_[copy_index], true) || is_copy_removed(copy_index);
+  is_invalid_[copy_index] = false;
   if (is_new) queue_.push_create(get_copy_name(name_, copy_index), copies_[copy_index]);
   queue_.push(
       [this, copy_index](DiskCallback callback) { write_copy(copy_index, std::move(callback)); });

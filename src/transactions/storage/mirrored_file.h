@@ -36,6 +36,9 @@ class MirroredFile {
   bool has_value() const { return generation_ > 0; }
   // The next store creates such a copy again.
   bool has_removed_copy() const { return is_copy_removed(0) || is_copy_removed(1); }
+  // Reads both copies by name once the earlier values are durable, and then runs `on_verified`,
+  // possibly inside this call. A copy that lacks the latest value counts as removed. Blocks.
+  void verify_copies(Task on_verified);
   void store(Bytes payload);
   // Like store for a large value. Another thread calls `fill`, which writes the `payload_bytes` of
   // the payload, before the value is durable. Precondition: has_value().
@@ -60,6 +63,7 @@ class MirroredFile {
   const std::string name_;
   uint64_t generation_;
   std::array<bool, 2> is_created_ = {};
+  std::array<bool, 2> is_invalid_ = {};
   // A value of this process has exceeded one sector, so a write may tear.
   bool may_tear_ = false;
   AlignedBuffer buffer_;

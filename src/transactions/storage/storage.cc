@@ -119,6 +119,9 @@ void Storage::begin_exclusive_operation(StorageCallback callback) {
   callback_timer_.cancel();
   file_check_timer_.cancel();
   persisted_lsn_ = 0;
+  verification_ = Verification::kNotStarted;
+  verified_checkpoint_lsn_.reset();
+  verification_queue_.reset();
   scrubber_.reset();
   writer_.reset();
   evictor_.reset();
@@ -198,10 +201,11 @@ void Storage::open_log() {
   StatusOr<Bytes> tail =
       read_log_tail(context_.disk, store_->get_manifest().anchor.log_id, scan->index);
   if (!tail.ok()) return finish_exclusive_operation(tail.status());
-  if (!scan->torn_file_name.empty()) {
-    queue_->push([this, name = scan->torn_file_name](DiskCallback callback) {
-      callback(context_.disk.remove_file(name));
-    });
+  std::vector<std::string> removed_names = scan->unreadable_file_names;
+  if (!scan->torn_file_name.empty()) removed_names.push_back(scan->torn_file_name);
+  for (const std::string& name : removed_names) {
+    queue_->push(
+        [this, name](DiskCallback callback) { callback(context_.disk.remove_file(name)); });
     queue_->push_directory_sync();
   }
   if (!scan->index.get_segments().empty()) {
@@ -475,6 +479,44 @@ void Storage::schedule_file_check() {
     writer_->request_checkpoint(has_failed_repair());
     context_.handler.handle_storage_progress();
   });
+}
+
+bool Storage::is_extent_file_too_short() const {
+  uint64_t end_offset = 0;
+  for (const Extent& extent : store_->get_manifest().list_extents()) {
+    end_offset = std::max(end_offset, extent.file_offset + extent.size);
+  }
+  const auto file = open_extent_file(context_.disk);
+  return file.ok() && (*file)->get_size() < end_offset;
+}
+
+bool Storage::verify_files(bool is_only_copy) {
+  // A restart discards a staged import.
+  if (is_import_staged()) return true;
+  if (verification_ == Verification::kNotStarted) {
+    verification_ = Verification::kRunning;
+    verification_queue_ = std::make_unique<DiskQueue>(context_);
+    verification_queue_->push([this](DiskCallback callback) {
+      metadata_file_->verify_copies([callback = std::move(callback)]() mutable { callback({}); });
+    });
+    verification_queue_->push([this](DiskCallback callback) {
+      store_->verify_manifest_copies([callback = std::move(callback)]() mutable { callback({}); });
+    });
+    verification_queue_->push_task([this] {
+      log_->verify_segments(store_->get_manifest().anchor);
+      verification_ = Verification::kFinished;
+      context_.handler.handle_storage_progress();
+    });
+  }
+  if (verification_ != Verification::kFinished) return false;
+  log_->check_files();
+  // A checkpoint that was running at an earlier call may have written its extents before the
+  // damage.
+  if (std::exchange(verified_checkpoint_lsn_, get_checkpoint_lsn()) != get_checkpoint_lsn() &&
+      (is_only_copy || is_extent_file_too_short())) {
+    scrubber_->start_full_pass();
+  }
+  return true;
 }
 
 void Storage::start_eviction() {

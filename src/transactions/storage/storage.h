@@ -147,6 +147,10 @@ class Storage {
   // Lets the next checkpoint of a repair complete although its records are not persisted, for an
   // owner that cannot get them persisted first. truncate_log may then fail.
   void expedite_repair();
+  // For a graceful stop. Reads back what a restart needs, and starts the repair of any damage. The
+  // extents are read only if `is_only_copy`, or if their file is too short. Returns whether that
+  // has ended or is_repairing(); otherwise, call it again after the next storage progress. Blocks.
+  bool verify_files(bool is_only_copy);
 
  private:
   // Destroys every component but the log and the metadata file.
@@ -176,6 +180,7 @@ class Storage {
   // Rewrites from memory, once per scrub_interval, what has been removed from the directory.
   const char* find_removed_file() const;
   void schedule_file_check();
+  bool is_extent_file_too_short() const;
   void start_eviction();
   void repair_chunk(uint32_t chunk_index, const Status& damage);
 
@@ -215,6 +220,11 @@ class Storage {
   std::unique_ptr<CheckpointWriter> writer_;
   std::unique_ptr<CheckpointScrubber> scrubber_;
   Timer file_check_timer_{context_.scheduler};
+  // The progress of verify_files since the last exclusive operation.
+  enum class Verification : uint8_t { kNotStarted, kRunning, kFinished };
+  Verification verification_ = Verification::kNotStarted;
+  std::optional<Lsn> verified_checkpoint_lsn_;
+  std::unique_ptr<DiskQueue> verification_queue_;
 };
 
 }  // namespace minitx

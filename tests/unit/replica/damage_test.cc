@@ -426,15 +426,53 @@ TEST_F(DamageTest, GracefulStopRewritesEachRemovedFile) {
   EXPECT_EQ(read_counter(), 1);
 }
 
-TEST_F(DamageTest, GracefulStopRewritesAReplacedExtentFile) {
+enum class FileFault : uint8_t { kReplaced, kMovedAway, kTruncated, kOverwritten };
+
+class StopDamageTest : public DamageTest, public testing::WithParamInterface<FileFault> {
+ protected:
+  static void inject_fault(TestMachine& machine, std::string_view prefix) {
+    if (GetParam() == FileFault::kOverwritten) return damage_files(machine, prefix);
+    for (const std::string& name : machine.disk.list_files()) {
+      if (!name.starts_with(prefix) || name.starts_with("moved-")) continue;
+      if (GetParam() == FileFault::kTruncated) {
+        machine.disk.find_file(name)->truncate(0);
+        continue;
+      }
+      const Status status = GetParam() == FileFault::kReplaced
+                                ? machine.mount->remove_file(name)
+                                : machine.mount->rename_file(name, "moved-" + name);
+      ASSERT_TRUE(status.ok() && machine.mount->open_file(name, OpenMode::kCreateIfMissing).ok());
+    }
+  }
+};
+
+TEST_P(StopDamageTest, GracefulStopRewritesEachFileOfASoleReplica) {
   start_loaded_cluster(1);
   TestMachine& machine = get_replica(0);
-  world_.run_for(3s);
-  ASSERT_TRUE(machine.mount->remove_file("extents").ok());
-  ASSERT_TRUE(machine.mount->open_file("extents", OpenMode::kCreateIfMissing).ok());
   stop_gracefully(machine);
-  const Status status = inspect_files(machine.disk.take_snapshot()).status();
-  EXPECT_KNOWN_BUG("LZ6", EXPECT_EQ(status.message(), ""));
+  for (const char* prefix : {"log-", "extents", "manifest", "metadata", "membership", ""}) {
+    start_machine(machine);
+    wait_until_healthy();
+    world_.run_for(3s);
+    inject_fault(machine, prefix);
+    stop_gracefully(machine);
+    expect_intact_directory(machine);
+    EXPECT_TRUE(read_mirrored_value(*machine.disk.mount(client_process_), kMembershipName).ok());
+    ASSERT_FALSE(HasFailure()) << "prefix=" << prefix;
+  }
+  start_machine(machine);
+  EXPECT_EQ(read_counter(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, StopDamageTest,
+                         testing::Values(FileFault::kReplaced, FileFault::kMovedAway,
+                                         FileFault::kTruncated, FileFault::kOverwritten));
+
+TEST_F(DamageTest, GracefulStopRewritesTheTruncatedExtentsOfEveryReplica) {
+  start_loaded_cluster(2);
+  for (const size_t index : {0, 1}) get_replica(index).disk.find_file("extents")->truncate(0);
+  stop_gracefully({&get_replica(0), &get_replica(1)});
+  for (const size_t index : {0, 1}) expect_intact_directory(get_replica(index));
 }
 
 TEST_F(DamageTest, TwoReplicasServeAlthoughTheLongerLogHasADamagedCheckpoint) {

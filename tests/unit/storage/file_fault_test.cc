@@ -82,6 +82,52 @@ TEST_F(FileFaultTest, UnreadableBlockIsHarmlessOrDamage) {
   EXPECT_LT(needed_names.size() - 1, list_files("log-").size());
 }
 
+TEST_F(FileFaultTest, TransientReadErrorDuplicatesNoSequence) {
+  replica_.runs_checkpoints = false;
+  replica_.sync_random_writes(1);
+  world_.run_for(1s);
+  replica_.kill();
+  ASSERT_THAT(replica_.start(), IsOk());
+  world_.run_for(1s);
+  const Lsn confirmed_lsn = replica_.synced_lsn;
+  // The process ends before its metadata has the sequence of the new segment.
+  replica_.disk.get_options().sync_latency = {5ms, 5ms};
+  std::string segment_name;
+  replica_.disk.set_observer([&](const std::string& name, bool) {
+    if (segment_name.empty()) segment_name = name;
+  });
+  const SimulatedDisk::Snapshot old_files = replica_.disk.take_snapshot();
+  replica_.sync_random_writes(1);
+  replica_.kill();
+  SimulatedDisk::Snapshot files = replica_.disk.take_snapshot();
+  for (const char* name : {"metadata.0", "metadata.1"}) files.at(name) = old_files.at(name);
+  // The next start takes the largest free segment.
+  files["log-000100.segment"].write_durably(0, Bytes(2 * files.at(segment_name).get_size(), '\0'));
+  replica_.disk.restore_snapshot(files);
+  replica_.synced_lsn = confirmed_lsn;
+  replica_.disk.set_unreadable_block(segment_name, 0);
+  ASSERT_THAT(replica_.start(), IsOk());
+  replica_.disk.set_unreadable_block("", 0);
+  replica_.sync_random_writes(1);
+  replica_.kill();
+  ASSERT_THAT(replica_.start(), IsOk());
+  replica_.check_contents();
+}
+
+TEST_F(FileFaultTest, UnreadableBlockOfTheConfirmationIsHarmless) {
+  for (int round = 0; round < 40; ++round) {
+    // The frames of a recycled segment have other boundaries than the new ones.
+    replica_.append_random_write(3 * kDiskBlockBytes);
+    replica_.sync_log();
+    replica_.storage->get_log().confirm_synced_records();
+    world_.run_for(1s);
+    replica_.kill();
+    replica_.disk.set_unreadable_block(kConfirmationName, 0);
+    ASSERT_THAT(replica_.start(), IsOk());
+    replica_.check_contents();
+  }
+}
+
 TEST_F(FileFaultTest, NewSegmentDelaysOnlyTheConfirmationOfItsRecords) {
   replica_.runs_checkpoints = false;
   world_.run_for(1s);

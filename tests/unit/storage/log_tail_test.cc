@@ -111,6 +111,33 @@ TEST_F(LogTailTest, FileWithAnUnreadableBlockIsReplaced) {
   submit_write();
 }
 
+TEST_F(LogTailTest, StagedImportSubmitsNothing) {
+  replica_.complete_checkpoint();
+  std::vector<Bytes> pieces;
+  for (const auto source = replica_.storage->export_checkpoint(); !source->is_finished();) {
+    source->read_piece([&](StatusOr<Bytes> piece) { pieces.push_back(*piece); });
+    world_.run_for(100ms);
+  }
+  const Lsn required_lsn = get_log().get_last_lsn() + 1;
+  ASSERT_THAT(replica_.run_exclusive([&](StorageCallback callback) {
+    replica_.storage->begin_import(std::move(callback), required_lsn);
+    for (const Bytes& piece : pieces) replica_.storage->import_piece(piece, [] {});
+  }),
+              IsOk());
+  get_log().prepare_submission();
+  world_.run_for(100ms);
+  // Until the manifest commits, a restart opens the old log, which needs its entries of the file.
+  replica_.disk.set_observer([&](const std::string& name, bool) {
+    EXPECT_FALSE(name == kLogTailName && replica_.storage->is_import_staged());
+  });
+  replica_.append_random_write();
+  get_log().flush();
+  get_log().submit_records();
+  EXPECT_TRUE(world_.run_until([&] { return get_log().get_submitted_lsn() == required_lsn; }, 1s));
+  EXPECT_FALSE(replica_.storage->is_import_staged());
+  replica_.disk.set_observer([](const std::string&, bool) {});
+}
+
 TEST_F(LogTailTest, FullDiskLeavesTheRecordToTheSync) {
   replica_.disk.set_full(true);
   replica_.append_random_write();
