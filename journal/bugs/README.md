@@ -186,7 +186,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [LZ6](LZ6.md) | a graceful stop discarded the only copy of a truncated or replaced file |
 | [SW3](SW3.md) | an import wrote to `log.tail` before its manifest had committed |
 | [SW4](SW4.md) | a transient read error gave two log segments one sequence |
-| [SW5](SW5.md) | one unreadable block of `log.confirmation` made a sole replica refuse its intact log |
+| [SW5](SW5.md) | one unreadable block of `log.confirmation` can make a sole replica refuse its intact log (*open*) |
 
 ## Managers and membership
 

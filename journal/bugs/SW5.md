@@ -1,4 +1,4 @@
-# SW5: one unreadable block of `log.confirmation` made a sole replica refuse its intact log
+# SW5: one unreadable block of `log.confirmation` can make a sole replica refuse its intact log (open)
 
 **Found by** an independent model-run review of the code.
 
@@ -6,8 +6,7 @@
 
 **Cause.** Both copies were in one block. Without a copy, the rest of an old frame in a recycled segment cannot be told from a damaged last frame.
 
-**Fix.** Each copy has its own block, and is read by itself. If both are damaged, the start still refuses such a log.
+**Failed attempt.** With each copy in its own block, the test passed. But a confirmation then writes 8 KiB, and on a slow disk `SlowDiskBurstTest` and `BackgroundWriteTest` got too few early results.
+Writing the two blocks in turn would leave the latest confirmation in only one. The refusal loses nothing.
 
-**Cost.** A confirmation writes 8 KiB in place of 4.
-
-**Test.** `FileFaultTest.UnreadableBlockOfTheConfirmationIsHarmless`.
+**Test.** `FileFaultTest.UnreadableBlockOfTheConfirmationIsHarmless` expects the failure.

@@ -143,14 +143,15 @@ void ReplicaCore::continue_exit() {
     if (copy_.get_log().get_synced_lsn() < copy_.get_log().get_last_lsn()) return;
     // The directory of a stopped replica shares no file with another.
     if (copy_.get_storage().get_journal_link().is_changing()) return;
-    // Memory may hold the only intact copy of what is removed or being repaired.
-    copy_.get_log().check_files();
+    // Memory may hold the only intact copy of what is damaged or being repaired.
+    const bool is_only_copy = is_member(address_) && find_node()->replicas.size() == 1;
+    if (!copy_.get_storage().verify_files(is_only_copy)) return;
     if (copy_.get_storage().is_repairing() && !copy_.is_damaged()) {
       return copy_.get_storage().expedite_repair();
     }
   }
   manager_.schedule_report();
-  membership_file_.rewrite_removed_copies([this] {
+  membership_file_.rewrite_invalid_copies([this] {
     if (on_stopped_) stop_timer_.defer(std::exchange(on_stopped_, nullptr));
   });
 }

@@ -15,9 +15,8 @@ struct StoredConfirmation {
   NewestSegment end;
 };
 
-// Damage to one block leaves the other copy. Format version 4 has only the first.
-constexpr std::array<size_t, 2> kCopyOffsets = {0, kDiskBlockBytes};
-constexpr size_t kFileBytes = kCopyOffsets.size() * kDiskBlockBytes;
+// Damage to one sector leaves the other copy. Format version 4 has only the first.
+constexpr std::array<size_t, 2> kCopyOffsets = {0, kDiskBlockBytes / 2};
 
 }  // namespace
 
@@ -25,13 +24,12 @@ StatusOr<LogConfirmation> read_log_confirmation(Disk& disk) {
   if (!disk.has_file(kConfirmationName)) return LogConfirmation{};
   MINITX_ASSIGN_OR_RETURN(const auto file, disk.open_file(kConfirmationName, OpenMode::kExisting));
   AlignedBuffer block;
+  if (!file->read_blocking(0, block.reset(kDiskBlockBytes)).ok()) {
+    return LogConfirmation{.is_damaged = true};
+  }
   LogConfirmation confirmation;
   for (const size_t offset : kCopyOffsets) {
-    if (!file->read_blocking(offset, block.reset(kDiskBlockBytes)).ok()) {
-      confirmation.is_damaged = true;
-      continue;
-    }
-    const ByteView contents = block.get_view().substr(0, sizeof(StoredConfirmation));
+    const ByteView contents = block.get_view().substr(offset, sizeof(StoredConfirmation));
     const auto stored = load_fixed<StoredConfirmation>(contents);
     if (stored.checksum == compute_leading_checksum(contents)) {
       confirmation.ends.push_back(stored.end);
@@ -45,7 +43,7 @@ StatusOr<LogConfirmation> read_log_confirmation(Disk& disk) {
 void LogConfirmationWriter::store_end(const NewestSegment& end, Task on_durable) {
   StoredConfirmation stored{.end = end};
   stored.checksum = compute_leading_checksum({reinterpret_cast<char*>(&stored), sizeof(stored)});
-  std::fill_n(block_.extend(kFileBytes), kFileBytes, '\0');
+  std::fill_n(block_.extend(kDiskBlockBytes), kDiskBlockBytes, '\0');
   for (const size_t offset : kCopyOffsets) store_fixed(block_.get_data() + offset, stored);
   if (file_ == nullptr || file_->is_removed()) {
     queue_.push_create(kConfirmationName, file_);

@@ -51,14 +51,14 @@ TEST_F(ConfirmationDamageTest, TwoDamagedCopiesHideNoDamagedFrame) {
   crash_after_update();
   damage_last_frame();
   damage_confirmation(0);
-  damage_confirmation(kDiskBlockBytes);
+  damage_confirmation(kDiskBlockBytes / 2);
   expect_reported_damage();
 }
 
 TEST_F(ConfirmationDamageTest, IntactLogNeedsNoCopy) {
   crash_after_update();
   damage_confirmation(0);
-  damage_confirmation(kDiskBlockBytes);
+  damage_confirmation(kDiskBlockBytes / 2);
   start_on_snapshots(snapshots_);
   EXPECT_TRUE(execute(Minitransaction().compare(0, 0, kValue)).committed);
 }

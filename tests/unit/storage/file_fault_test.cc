@@ -1,4 +1,5 @@
 // Files that are missing, unreadable, or not the storage engine's own.
+#include "unit/known_bugs.h"
 #include "unit/storage/test_replica.h"
 
 namespace minitx {
@@ -115,6 +116,7 @@ TEST_F(FileFaultTest, TransientReadErrorDuplicatesNoSequence) {
 }
 
 TEST_F(FileFaultTest, UnreadableBlockOfTheConfirmationIsHarmless) {
+  size_t refusal_count = 0;
   for (int round = 0; round < 40; ++round) {
     // The frames of a recycled segment have other boundaries than the new ones.
     replica_.append_random_write(3 * kDiskBlockBytes);
@@ -123,9 +125,16 @@ TEST_F(FileFaultTest, UnreadableBlockOfTheConfirmationIsHarmless) {
     world_.run_for(1s);
     replica_.kill();
     replica_.disk.set_unreadable_block(kConfirmationName, 0);
-    ASSERT_THAT(replica_.start(), IsOk());
+    if (const Status status = replica_.start(); !status.ok()) {
+      ASSERT_THAT(status, HasError(StatusCode::kCorruption, "log.confirmation is damaged"));
+      ++refusal_count;
+      ASSERT_THAT(replica_.mount->remove_file(kConfirmationName), IsOk());
+      replica_.kill();
+      ASSERT_THAT(replica_.start(), IsOk());
+    }
     replica_.check_contents();
   }
+  EXPECT_KNOWN_BUG("SW5", EXPECT_EQ(refusal_count, 0));
 }
 
 TEST_F(FileFaultTest, NewSegmentDelaysOnlyTheConfirmationOfItsRecords) {
