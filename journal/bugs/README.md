@@ -388,6 +388,8 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [OY10](OY10.md) | `fs check --backup` failed on backups of 0.2.1 or earlier |
 | [OX3](OX3.md) | a replica of another backup kept running, and no command named the cause |
 | [OW1](OW1.md) | a repeated `down` interrupted a repair from memory |
+| [OW2](OW2.md) | a failed export removed the finished node of a destroyed host |
+| [OW3](OW3.md) | a sole replica on a full disk gave up its repair at a stop, and `down` reported success |
 | [SW1](SW1.md) | `down` killed a repairing replica that answered no poll |
 | [SW2](SW2.md) | the export of another plan replaced the repaired chunks of a destroyed host |
 | [SW6](SW6.md) | a killed editor's `cluster.toml.lock` excluded the other members of a group |

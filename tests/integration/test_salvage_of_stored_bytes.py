@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import minitx
 import pytest
 from known_bugs import expect_known_bug
-from local_cluster import wait_until
+from local_cluster import run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from salvaged_clusters import salvage_cluster, start_from_backup
 from test_salvage import CHUNK_BYTES, damage_stored_text, read_bytes, write_checkpointed_data
@@ -86,6 +86,43 @@ def test_export_of_another_plan_keeps_the_chunks_of_a_destroyed_host(allocate_cl
     (output_directory / "backup.json").unlink()
     cluster.run(*export_step, source_host)
     assert len(list(output_directory.glob("repair-0-*"))) == 2
+
+
+def test_failed_export_keeps_the_finished_node_of_another_plan(allocate_cluster):
+    hosts = reserve_hosts()
+    cluster, target = start_on_hosts(allocate_cluster(), hosts), allocate_cluster()
+    data = write_checkpointed_data(cluster)
+    directories = [each["data_directory"] for each in cluster.get_replicas(0)]
+    cluster.stop()
+    summary_path, output_directory = cluster.directory / "summary", cluster.directory / "salvaged"
+    cluster.run("salvage", "summarize", "--output", summary_path)
+
+    def make_plan(name, *options):
+        """Returns the host of node 0's source."""
+        report = cluster.run_json("salvage", "plan", summary_path, "--output",
+                                  cluster.directory / name, *options)
+        return report["nodes"][0]["source"].split(":")[0]
+
+    def export_plan(name, host):
+        (output_directory / "backup.json").unlink(missing_ok=True)
+        return cluster.run("salvage", "export", "--plan", cluster.directory / name, "--output",
+                           output_directory, "--host", host, check=False)
+
+    first_host = make_plan("first")
+    second_host = make_plan("second", "--without", first_host)
+    assert export_plan("first", first_host).returncode == 0
+    extent_paths = [cluster.directory / directory / "extents" for directory in directories]
+    damage_stored_text(extent_paths, data[100:132])
+    assert "damaged" in export_plan("second", second_host).stderr
+    assert "intact" in run_minitx("inspect", output_directory / "node-0").stdout
+
+    for path in extent_paths:
+        damage_stored_text([path], bytes([data[100] ^ 0xFF]) + data[101:132])
+    for host in set(hosts) - {first_host}:
+        assert export_plan("second", host).returncode == 0
+    start_from_backup(output_directory, target)
+    is_intact = read_bytes(target, 0, 0, len(data)) == data
+    assert is_intact
 
 
 def test_intact_copy_without_direct_io_is_not_called_damaged(single_node, tmp_path):

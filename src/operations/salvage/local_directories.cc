@@ -1,5 +1,8 @@
 #include "salvage/local_directories.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
 #include <filesystem>
 
 #include "backup/free_space.h"
@@ -18,6 +21,7 @@ namespace {
 // The summaries of a whole cluster list about this many closed attempts, which bounds the memory of
 // the plan step.
 constexpr size_t kClusterAttemptCount = size_t{1} << 20;
+constexpr char kStagingName[] = "staging";
 
 const ClusterProcess* find_process(std::span<const ClusterProcess> processes,
                                    const std::string& address) {
@@ -124,6 +128,30 @@ struct ExportJob {
   std::string directory;
 };
 
+// The finished export of another plan may be the only intact copy, so it stays in `output` until
+// `export_to` has read all of its source, and has finished in a subdirectory.
+Status replace_export(Disk& output, EventLoop& loop, absl::FunctionRef<Status(Disk&)> export_to) {
+  const std::string directory = output.get_directory() + "/" + kStagingName;
+  MINITX_ASSIGN_OR_RETURN(const auto staging, open_disk(loop, directory, OpenMode::kCreateIfMissing));
+  const absl::Cleanup remove_directory = [&] { rmdir(directory.c_str()); };
+  if (const Status status = export_to(*staging); !status.ok()) {
+    std::ignore = BlockingWriter(loop, *staging, make_wait_function(loop)).remove_files();
+    return status;
+  }
+  BlockingWriter writer(loop, output, make_wait_function(loop));
+  MINITX_RETURN_IF_ERROR(writer.remove_files());
+  // In ascending order, the metadata comes last.
+  MINITX_ASSIGN_OR_RETURN(const auto names, staging->list_files());
+  for (const std::string& name : names) {
+    MINITX_RETURN_IF_ERROR(output.rename_file(fmt::format("{}/{}", kStagingName, name), name));
+    std::optional<Status> result;
+    output.sync_directory([&](const Status& status) { result = status; });
+    loop.run_until([&] { return result.has_value(); });
+    MINITX_RETURN_IF_ERROR(*result);
+  }
+  return {};
+}
+
 Status run_export_job(const ExportJob& job, std::span<const ClusterProcess> processes,
                       const std::string& output_directory, const ByteCounter& count_bytes) {
   MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
@@ -141,8 +169,12 @@ Status run_export_job(const ExportJob& job, std::span<const ClusterProcess> proc
   }
   MINITX_ASSIGN_OR_RETURN(const auto output,
                           open_disk(*loop, job.directory, OpenMode::kCreateIfMissing));
-  return export_node(job.plan, source_disk.get(), *output, *loop, make_wait_function(*loop),
-                     count_bytes, std::move(repair_images));
+  const auto export_to = [&](Disk& disk) {
+    return export_node(job.plan, source_disk.get(), disk, *loop, make_wait_function(*loop),
+                       count_bytes, std::move(repair_images));
+  };
+  const bool is_finished = StoredCopy::open(*output, job.plan.cluster_id, job.plan.node_id).ok();
+  return is_finished ? replace_export(*output, *loop, export_to) : export_to(*output);
 }
 
 // Returns the repairs that `processes` contribute to the nodes of other hosts.

@@ -95,15 +95,15 @@ struct StopTarget {
   off_t stop_count = 1;
 };
 
-// A replica that repairs its files may have the only intact copy in memory. It exits by itself if
-// the repair stalls; see ReplicaCore::schedule_exit_timeout.
+// A replica that repairs its files may have the only intact copy in memory. Unless it is a sole
+// replica, it exits by itself if the repair stalls; see ReplicaCore::schedule_exit_timeout.
 void extend_repair_deadlines(std::span<StopTarget* const> targets) {
   for (StopTarget* target : targets) {
     const off_t count = target->process ? find_stop_count(*target->process) : 0;
     if (count <= target->stop_count) continue;
     target->deadline = std::max(target->deadline, Clock::now() + kRepairReportTimeout);
     if (std::exchange(target->stop_count, count) != 1) continue;
-    fmt::print(stderr, "waiting; {} is verifying its files, or {}\n", target->name, kRepairProblem);
+    fmt::print(stderr, "waiting; {} is verifying its files, or {}, which needs free disk space\n", target->name, kRepairProblem);
   }
 }
 

@@ -19,6 +19,10 @@ namespace {
 // A primary with fewer LSNs left than this hands over, which starts a new ballot.
 constexpr uint64_t kReservedLsnCount = uint64_t{1} << 32;
 
+bool is_sole_replica(const ClusterConfig& config, NodeId node_id) {
+  return node_id < config.nodes.size() && config.nodes[node_id].replicas.size() == 1;
+}
+
 }  // namespace
 
 ReplicaCore::ReplicaCore(ClusterConfig config, NodeId node_id, std::string address, uint32_t pid,
@@ -122,8 +126,13 @@ void ReplicaCore::schedule_exit_timeout() {
     return statistics.checkpoint_written_bytes + statistics.scrubbed_bytes;
   };
   stop_timer_.start_after(options_.stop_timeout, [=, this, position = get_repair_position()] {
-    if (copy_.get_storage().is_repairing() && copy_.is_disk_healthy() &&
-        get_repair_position() != position) {
+    const Storage& storage = copy_.get_storage();
+    // A full or stalled disk may recover, but the memory of a sole replica does not.
+    const bool holds_only_copy =
+        is_sole_replica(config_, node_id_) && copy_.is_loaded() && !copy_.is_damaged() &&
+        (storage.get_statistics().damaged_chunk_count > 0 || copy_.get_log().is_damaged());
+    if (storage.is_repairing() &&
+        (holds_only_copy || (copy_.is_disk_healthy() && get_repair_position() != position))) {
       return schedule_exit_timeout();
     }
     has_stop_timed_out_ = true;
@@ -144,8 +153,7 @@ void ReplicaCore::continue_exit() {
     // The directory of a stopped replica shares no file with another.
     if (copy_.get_storage().get_journal_link().is_changing()) return;
     // Memory may hold the only intact copy of what is damaged or being repaired.
-    const bool is_only_copy = is_member(address_) && find_node()->replicas.size() == 1;
-    if (!copy_.get_storage().verify_files(is_only_copy)) return;
+    if (!copy_.get_storage().verify_files(is_sole_replica(config_, node_id_))) return;
     if (copy_.get_storage().is_repairing() && !copy_.is_damaged()) {
       return copy_.get_storage().expedite_repair();
     }

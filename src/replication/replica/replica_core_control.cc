@@ -383,8 +383,9 @@ std::string ReplicaCore::describe_problem() {
   if (!copy_.get_missing_reason().ok()) return copy_.get_missing_reason().message();
   if (!copy_.is_disk_healthy()) {
     const Status status = copy_.get_storage().get_write_status();
-    return status.code() == StatusCode::kResourceExhausted ? status.message()
-                                                           : "the disk is stalled";
+    const std::string problem =
+        status.code() == StatusCode::kResourceExhausted ? status.message() : "the disk is stalled";
+    return repair.empty() ? problem : problem + "; it is " + repair;
   }
   if (const Status capacity = acceptor_.check_capacity(); !capacity.ok()) return capacity.message();
   if (participant_ && primary_->awaits_end_of_exclusion() && !manager_.is_registered()) {

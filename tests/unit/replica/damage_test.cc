@@ -520,6 +520,23 @@ TEST_F(DamageTest, StatusNamesARepairUntilTheFilesAreIntact) {
   expect_intact_directory(machine);
 }
 
+TEST_F(DamageTest, SoleReplicaDoesNotExitWhileAFullDiskBlocksItsRepair) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  ASSERT_TRUE(machine.mount->remove_file("extents").ok());
+  machine.disk.set_full(true);
+  std::ignore = execute(Minitransaction().add(0, 8, 1), {.timeout = 1s});
+  EXPECT_THAT(machine.get_status().problem, testing::EndsWith(kRepairProblem));
+  EXPECT_THAT(machine.get_status().problem, testing::HasSubstr("disk is full"));
+  bool has_stopped = false;
+  machine.replica->stop([&] { has_stopped = true; });
+  world_.run_for(3 * replica_options_.stop_timeout);
+  ASSERT_FALSE(has_stopped);
+  machine.disk.set_full(false);
+  wait_until([&] { return has_stopped; });
+  expect_intact_directory(machine);
+}
+
 // The parameter is whether the current disk has a checkpoint.
 class ReturningDiskTest : public DamageTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(Checkpoint, ReturningDiskTest, testing::Bool());
