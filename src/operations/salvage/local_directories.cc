@@ -132,9 +132,10 @@ struct ExportJob {
 // `export_to` has read all of its source, and has finished in a subdirectory.
 Status replace_export(Disk& output, EventLoop& loop, absl::FunctionRef<Status(Disk&)> export_to) {
   const std::string directory = output.get_directory() + "/" + kStagingName;
-  MINITX_ASSIGN_OR_RETURN(const auto staging, open_disk(loop, directory, OpenMode::kCreateIfMissing));
+  MINITX_ASSIGN_OR_RETURN(const auto staging,
+                          open_disk(loop, directory, OpenMode::kCreateIfMissing));
   const absl::Cleanup remove_directory = [&] { rmdir(directory.c_str()); };
-  if (const Status status = export_to(*staging); !status.ok()) {
+  if (Status status = export_to(*staging); !status.ok()) {
     std::ignore = BlockingWriter(loop, *staging, make_wait_function(loop)).remove_files();
     return status;
   }

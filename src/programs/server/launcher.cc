@@ -103,7 +103,8 @@ void extend_repair_deadlines(std::span<StopTarget* const> targets) {
     if (count <= target->stop_count) continue;
     target->deadline = std::max(target->deadline, Clock::now() + kRepairReportTimeout);
     if (std::exchange(target->stop_count, count) != 1) continue;
-    fmt::print(stderr, "waiting; {} is verifying its files, or {}, which needs free disk space\n", target->name, kRepairProblem);
+    fmt::print(stderr, "waiting; {} is verifying its files, or {}, which needs free disk space\n",
+               target->name, kRepairProblem);
   }
 }
 
