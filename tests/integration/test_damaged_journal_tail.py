@@ -10,7 +10,7 @@ import pytest
 from local_cluster import wait_until
 from promises.cluster import Cluster, ClusterOptions
 from promises.environment import PYTHON_PATH
-from promises.journals import get_journal_link
+from promises.journals import get_journal_link, remove_journal_mirrors
 from promises.network import can_create_namespaces
 
 ATTEMPT_COUNT = 20
@@ -72,9 +72,7 @@ def crash_after_journaled_update(cluster):
     with cluster.get_network().drop_packets([(primary.host, lagging_follower.host)]):
         subprocess.run(cluster.control_host.wrap_command(command), check=True, timeout=120)
         primary.kill_process()
-        # A mirror would supply the damaged frame.
-        for path in follower.data_directory.parent.glob("host.journal-*.mirror"):
-            path.unlink(missing_ok=True)
+        remove_journal_mirrors(follower)
         is_prepared = flip_bit_in_newest_frame(follower, NEW_VALUE)
         proxy.kill_process()
         for server in [primary, proxy]:

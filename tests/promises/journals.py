@@ -15,6 +15,12 @@ def get_journal_link(server: Server) -> Path:
     return max(directory.glob("host.journal.*"), default=directory / "host.journal")
 
 
+def remove_journal_mirrors(server: Server) -> None:
+    """Leaves the linked file as the only copy of the server's journal."""
+    for path in server.data_directory.parent.glob("host.journal-*.mirror"):
+        path.unlink(missing_ok=True)
+
+
 def count_journal_links(replicas: list[Server]) -> Counter[int]:
     """Returns how many of `replicas` link to each journal, by its inode."""
     counts: Counter[int] = Counter()

@@ -14,7 +14,7 @@ from promises.cluster import Cluster
 from promises.environment import wait_until
 from promises.faults.damage import erase_disk
 from promises.faults.waits import wait_until_refused
-from promises.journals import get_journal_link
+from promises.journals import get_journal_link, remove_journal_mirrors
 from promises.probes import read_bytes
 from promises.server import Server, power_off_servers
 
@@ -102,11 +102,18 @@ def test_node_waits_until_a_damaged_journal_returns(update, damage):
     path = get_journal_link(update.follower)
     original_bytes = path.read_bytes()
     DAMAGES[damage](path)
+    remove_journal_mirrors(update.follower)
     update.cluster.start_servers()
     wait_until_refused(update.cluster, 0, "lost_copies")
     update.follower.kill_process()
     update.follower.wait_for_exit()
     path.write_bytes(original_bytes)
+    assert update.restart_and_read() == update.data
+
+
+@pytest.mark.parametrize("damage", ["truncated", "zeroed"])
+def test_mirror_of_a_damaged_journal_survives_the_power_loss(update, damage):
+    DAMAGES[damage](get_journal_link(update.follower))
     assert update.restart_and_read() == update.data
 
 

@@ -15,7 +15,7 @@ from promises.faults.old_disks import WITNESS_CLIENT
 from promises.faults.partitions import get_links
 from promises.faults.schedules import run_script
 from promises.faults.waits import wait_for_failback, wait_for_successor, wait_until_refused
-from promises.journals import get_journal_link
+from promises.journals import get_journal_link, remove_journal_mirrors
 from promises.server import Server
 
 # A follower whose proxy or disk has just failed may need longer. The fault then runs without it.
@@ -149,6 +149,7 @@ def destroy_journal(context: FaultContext) -> Steps:
     size_bytes = link.stat().st_size
     damage = context.generator.choice(["removed", "truncated", "zeroed"])
     link.unlink()
+    remove_journal_mirrors(holder)
     if damage != "removed":
         link.write_bytes(bytes(size_bytes if damage == "zeroed" else 0))
     start_servers(context, servers)
