@@ -56,6 +56,7 @@ Independent model-run tests also reported these from reading the code. They are 
 - A withheld result restarts its timeout, so a call might take twice as long.
 - A storm of TLS handshakes might delay a log write beyond 200 ms, and the undo of maximize items looks quadratic.
 - With many unreachable nodes, a read's wait of 1 s for their watermarks appears to recur once per node.
+- A replaced replica is not polled, so it might be the only witness of another node's loss.
 - A planned node that joins during a move of a manager might not be asked to approve it.
 - A switch from a direct connection to a proxy restarts a running copy. If a follower stops at that moment, updates waited over 10 s in a simulation.
 - On 60 nodes of three replicas and a saturated machine, calls overran their timeout by up to 1.6 s.

@@ -259,6 +259,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [CZ5](CZ5.md) | a replica's own delayed registration superseded it |
 | [OZ6](OZ6.md) | without a leader, `status` ignored the nodes that an older file lacked |
 | [KZ1](KZ1.md) | a reverted copy proved a replaced manager current |
+| [CW1](CW1.md) | a replaced replica was no witness of a loss |
 | [KW4, KW5](KW4-KW5.md) | an idle or an added node proved a replaced manager current |
 | [KZ2](KZ2.md) | a replaced sole manager confirmed its old membership |
 | [OZ5](OZ5.md) | `status --check` passed although no standby manager reached a replica |

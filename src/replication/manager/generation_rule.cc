@@ -6,9 +6,10 @@ namespace minitx {
 namespace {
 
 // The lock of a directory proves that its earlier processes have ended.
-bool has_latest_directory(const Report& report, Generation latest) {
+bool has_latest_directory(const Report& report, Generation latest, Lsn watermark_lsn) {
+  const Lsn last_lsn = report.status.last_lsn;
   return (report.directory_generations.own == latest.directory &&
-          (latest.directory != 0 || report.status.last_lsn != 0)) ||
+          (last_lsn == 0 ? latest.directory != 0 : last_lsn >= watermark_lsn)) ||
          !is_rule_enabled(SafetyRule::kDirectoryGenerations);
 }
 
@@ -26,7 +27,8 @@ bool adopt_generations(NodeId node_id, const Report& report, StateKeeper& keeper
   return true;
 }
 
-Admission choose_admission(Generation latest, const Report& report, bool is_attached) {
+Admission choose_admission(Generation latest, const Report& report, bool is_attached,
+                           Lsn watermark_lsn) {
   // A process may have registered on several connections before it got its generation.
   const bool is_early_report =
       report.generation.process == 0 &&
@@ -39,14 +41,15 @@ Admission choose_admission(Generation latest, const Report& report, bool is_atta
   if (report.generation.process != 0 && (is_attached || !has_restarted)) {
     return Admission::kSuperseded;
   }
-  return has_latest_directory(report, latest) ? Admission::kNewProcess : Admission::kNewDirectory;
+  return has_latest_directory(report, latest, watermark_lsn) ? Admission::kNewProcess
+                                                             : Admission::kNewDirectory;
 }
 
 Generation issue_generation(NodeId node_id, size_t replica_index, const Report& report,
-                            StateKeeper& keeper) {
+                            bool is_new_directory, StateKeeper& keeper) {
   Generation generation = get_generation(node_id, replica_index, keeper);
   // The random bits matter because managers that have lost their state can repeat a count.
-  if (!has_latest_directory(report, generation)) {
+  if (is_new_directory) {
     generation.directory = make_next_generation_number(
         generation.directory, report.process_id >> kGenerationRandomBitCount);
   }

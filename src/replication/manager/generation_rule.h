@@ -9,8 +9,10 @@ namespace minitx {
 // How a process that registers relates to the latest generation of its address.
 enum class Admission : uint8_t { kSuperseded, kLatestProcess, kNewProcess, kNewDirectory };
 
-// `is_attached`: some process with that address is attached.
-Admission choose_admission(Generation latest, const Report& report, bool is_attached);
+// `is_attached`: some process with that address is attached. A log below `watermark_lsn` may be
+// a copy whose source still runs, so it counts as another directory.
+Admission choose_admission(Generation latest, const Report& report, bool is_attached,
+                           Lsn watermark_lsn);
 
 // Precondition of the other functions: keeper.get_state() has the node.
 
@@ -20,6 +22,6 @@ Generation get_generation(NodeId node_id, size_t replica_index, const StateKeepe
 bool adopt_generations(NodeId node_id, const Report& report, StateKeeper& keeper);
 // Issues the next generation to the process of `report`, which supersedes every other.
 Generation issue_generation(NodeId node_id, size_t replica_index, const Report& report,
-                            StateKeeper& keeper);
+                            bool is_new_directory, StateKeeper& keeper);
 
 }  // namespace minitx

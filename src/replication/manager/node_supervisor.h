@@ -63,6 +63,8 @@ class NodeSupervisor {
   // `is_member` is false if the replica has been replaced.
   void detach_replica(size_t index, bool is_member);
   void handle_report(size_t index, const Report& report);
+  // Also for a replica that is not attached. Returns false if the report's LSNs are obsolete.
+  bool record_persisted_lsn(const Report& report);
   // The attached replica has synced `version` of the membership.
   void handle_membership_sync(size_t index, uint64_t version);
   // Sends a CurrentBallot to every attached replica.

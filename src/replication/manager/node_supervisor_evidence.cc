@@ -27,16 +27,22 @@ void apply_copy_state(CopyState copy, Ballot entry_ballot, ReplicaStatus& status
 
 }  // namespace
 
-void NodeSupervisor::record_lsns(size_t index, const ReplicaStatus& old_status) {
-  const Report& report = replicas_[index].report;
+bool NodeSupervisor::record_persisted_lsn(const Report& report) {
   const FailureLog& failure_log = keeper_.get_state().failure_log;
   const Lsn lsn = report.status.persisted_lsn;
   // A replica keeps the persisted LSN of a log that a forced recovery of 0.4.0 has replaced.
   if (failure_log.get_reused_ballot(node_id_) != 0 && failure_log.is_ambiguous(node_id_, lsn) &&
       is_loss_accepted(failure_log, node_id_, lsn) && lsn > report.end_lsn) {
-    return;
+    return false;
   }
   detector_.raise_persisted_lsn(node_id_, lsn);
+  return true;
+}
+
+void NodeSupervisor::record_lsns(size_t index, const ReplicaStatus& old_status) {
+  const Report& report = replicas_[index].report;
+  const Lsn lsn = report.status.persisted_lsn;
+  if (!record_persisted_lsn(report)) return;
   detector_.raise_watermark(node_id_, index, report.watermark_lsn);
   detector_.record_reported_position(node_id_, index, report);
   if (!old_status.is_serving || report.status.is_serving) return;

@@ -412,6 +412,16 @@ void ReplicaDirectory::schedule_admission(SessionId id) {
       assign_generation(id, index);
     }
   }
+  // The replica will not be attached, but may be the last witness of a durable update.
+  const std::string& address = session.registration->address;
+  if (node_id < supervisors_.size() && session.generation.process == 0 &&
+      !session.awaits_generation &&
+      (supervisors_[node_id].find_replica(address) ||
+       find_former_replica(keeper_.get_state().membership, node_id, address)) &&
+      supervisors_[node_id].record_persisted_lsn(*session.report)) {
+    detector_.store_persisted_lsn(node_id);
+    if (detector_.has_confirmed_loss(node_id)) supervisors_[node_id].run_election_step();
+  }
   // A deposed leader must not give a restarted replica an old ballot (S14).
   keeper_.run_when_stored([this, id] { admit_session(id); });
 }
@@ -430,7 +440,9 @@ void ReplicaDirectory::assign_generation(SessionId id, size_t replica_index) {
   close_superseded_sessions(id, report);
   const Generation latest = get_generation(node_id, replica_index, keeper_);
   const bool has_rival = is_attached(node_id, replica_index);
-  const Admission admission = choose_admission(latest, report, has_rival);
+  const Admission admission =
+      choose_admission(latest, report, has_rival,
+                       supervisor != nullptr ? detector_.get_watermark(node_id, replica_index) : 0);
   if (is_unknown_voter || admission == Admission::kSuperseded) return;
   const bool displaces_process =
       has_rival && !sessions_.at(attached_sessions_.at({node_id, replica_index})).awaits_generation;
@@ -444,7 +456,8 @@ void ReplicaDirectory::assign_generation(SessionId id, size_t replica_index) {
                                                   required_round)) {
     session.awaits_generation = !displaces_process;
   } else {
-    session.generation = issue_generation(node_id, replica_index, report, keeper_);
+    session.generation = issue_generation(node_id, replica_index, report,
+                                          admission == Admission::kNewDirectory, keeper_);
   }
 }
 
@@ -453,7 +466,8 @@ void ReplicaDirectory::issue_awaited_generation(NodeId node_id, size_t replica_i
   const SessionId id = attached_sessions_.at({node_id, replica_index});
   Session& session = sessions_.at(id);
   if (!std::exchange(session.awaits_generation, false)) return;
-  session.generation = issue_generation(node_id, replica_index, report, keeper_);
+  session.generation =
+      issue_generation(node_id, replica_index, report, /*is_new_directory=*/true, keeper_);
   keeper_.run_when_stored([=, this] {
     const auto found = sessions_.find(id);
     if (found == sessions_.end()) return;

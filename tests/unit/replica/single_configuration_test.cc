@@ -226,6 +226,24 @@ TEST_F(SingleConfigurationTest, OldReplicaCountsAgainAfterItsSuccessorHasRegiste
   EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1), {.timeout = 20s}).committed);
 }
 
+TEST_F(SingleConfigurationTest, ReplacedReplicaIsAWitnessOfALoss) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(3s);
+  const Snapshots old_disks = take_snapshots();
+  get_replica(1).kill();
+  increment_counter();
+  world_.run_for(10s);
+  crash_cluster();
+  for (const size_t index : {0, 1, 2}) restart_on_snapshot(machines_[index], old_disks[index]);
+  expect_resume({&get_replica(2)});
+  ASSERT_EQ(read_counter(), 1);
+  ASSERT_EQ(replace_last_replica().message(), "");
+  start_machine(get_replica(2));
+  wait_until([&] { return !get_replica(2).fatal_error.ok(); });
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kDataLoss);
+}
+
 // Replica 1 of two is replaced, and the disks of replica 0 and of the manager are lost.
 class ReplacedReplicaTest : public SingleConfigurationTest {
  protected:
@@ -597,9 +615,13 @@ class RebuiltManagerHostTest : public SingleConfigurationTest {
   }
 
   // Node 0 moves to a new manager, and then loses its primary, which keeps running.
-  TestMachine& lose_primary_under_new_manager(absl::FunctionRef<void()> before_loss) {
+  TestMachine& lose_primary_under_new_manager(absl::FunctionRef<void()> before_loss,
+                                              SimulatedDisk::Snapshot* old_disk = nullptr) {
     start_cluster(3, 2);
+    world_.run_for(1s);
+    if (old_disk != nullptr) *old_disk = get_replica(2).disk.take_snapshot();
     increment_counter();
+    world_.run_for(3s);
     const Machines replicas = {&get_replica(0), &get_replica(1), &get_replica(2)};
     partition_machines({&get_manager()}, replicas);
     for (const TestMachine* replica : replicas)
@@ -610,6 +632,20 @@ class RebuiltManagerHostTest : public SingleConfigurationTest {
     before_loss();
     partition_machines({&get_replica(0)}, {&get_replica(1), &get_replica(2), &manager});
     return manager;
+  }
+
+  // `disk` is of replica 2, which then serves with replica 1 under `manager`.
+  TestMachine& start_copy_beside_former_primary(const SimulatedDisk::Snapshot& disk,
+                                                const TestMachine& manager) {
+    wait_until([&] {
+      return get_replica(1).get_status().is_serving || get_replica(2).get_status().is_serving;
+    });
+    TestMachine& copy = start_successor(get_replica(2), kRebuiltNames.replica, disk);
+    world_.get_network().heal_partitions();
+    partition_machines({&get_replica(0), &get_manager(), &copy},
+                       {&get_replica(1), &get_replica(2), &manager});
+    names_[copy.address] = names_[get_replica(0).address] = {.replica = kRebuiltNames.replica};
+    return copy;
   }
 
   // Afterwards replica 1 and the new machine serve, and replica 0 reaches only the former machine.
@@ -658,16 +694,14 @@ TEST_F(RebuiltManagerHostTest, CopyThatOneSideNeverSeesGivesNoSecondMajority) {
   SimulatedDisk::Snapshot disk;
   const TestMachine& manager =
       lose_primary_under_new_manager([&] { disk = get_replica(2).disk.take_snapshot(); });
-  wait_until([&] {
-    return get_replica(1).get_status().is_serving || get_replica(2).get_status().is_serving;
-  });
-  const TestMachine& copy = start_successor(get_replica(2), kRebuiltNames.replica, disk);
-  world_.get_network().heal_partitions();
-  partition_machines({&get_replica(0), &get_manager(), &copy},
-                     {&get_replica(1), &get_replica(2), &manager});
-  names_[copy.address] = names_[get_replica(0).address] = {.replica = kRebuiltNames.replica};
-  const bool has_second_majority = becomes_voter(copy);
+  const bool has_second_majority = becomes_voter(start_copy_beside_former_primary(disk, manager));
   EXPECT_KNOWN_BUG("QY2", EXPECT_FALSE(has_second_majority));
+}
+
+TEST_F(RebuiltManagerHostTest, CopyBelowItsWatermarkGivesNoSecondMajority) {
+  SimulatedDisk::Snapshot disk;
+  const TestMachine& manager = lose_primary_under_new_manager([] {}, &disk);
+  EXPECT_FALSE(becomes_voter(start_copy_beside_former_primary(disk, manager)));
 }
 
 TEST_F(RebuiltManagerHostTest, ElectionNeedsNoPromiseThatACrashCanLose) {
