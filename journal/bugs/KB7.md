@@ -39,5 +39,5 @@ The remainder of (e) is closed by [a running digest of the log](../log-digests.m
 
 **Reads that a proxy confirms.** A primary that was reverted in less than `primary_timeout` kept valid tags. Each voter now publishes the end of its log beside its tag, and its proxy that of the batches which the host journal holds.
 The client uses a reply only if that record is persisted according to the reply, or ends a batch whose digest the reply has. An LSN alone was rejected, because a reverted primary can regain its length.
-The cost is 12 bytes per confirmation, up to 32 per reply, and a repeated read whenever a batch overtakes a reply. A voter that has received nothing since the snapshot is no witness, as with a read round.
+The cost is 12 bytes per confirmation, up to 32 per reply, and a repeated read whenever a batch overtakes a reply: none of 500 in a simulation with updates, and not measured between real hosts. A voter that has received nothing since the snapshot is no witness, as with a read round.
 The tests are `TagsConfirmNoReadOfAPrimaryThatLacksARecord`, `TagsConfirmNoReadOfAPrimaryThatHasRegainedItsLogLength` and `QuorumCheckSeesTheBatchesThatOnlyTheProxyHas`.

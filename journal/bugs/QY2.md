@@ -28,6 +28,7 @@ All disks and messages of that side are equal in both runs. Refusing the first r
 
 **Cost.** Of three managers, an empty one beside an absent one elects no leader; it did after 2 s. An empty replica also waits for one sync of the two others.
 A disk that is reverted to before its replica's last start, or below its watermark, needs both others too. Each restart writes `membership.*` once on every replica of the node, and each election waits for two more syncs.
+From the start of an election to its failure entry, the median of 15 kills rose from 6.1 to 7.9 ms on an overloaded machine, within a spread of 2 to 37 ms.
 
 **Test.** `test_former_manager_gives_a_node_no_second_majority`, `FormerDirectoryGivesNoSecondMajority`, `EmptyDirectoryCompletesNoMajority` and `OnlyTheLastAdmittedDirectoryCompletesAMajority`; `verification/rebuild.pml`, and `consensus.pml` with `REBUILD`.
 `LateManagerRestoresAChangeThatTheLeaderLacks` now reverts a manager's disk in place of emptying it, and `test_manager_restarts_on_an_empty_disk_while_another_is_down` first starts or replaces the absent manager.
