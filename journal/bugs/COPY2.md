@@ -19,6 +19,6 @@ The link count of the first file tells the proxy when to remove both. A director
 | The append-only or immutable flag | It needs a capability, and forbids the links and the seal. |
 | A symbolic link to a file outside the directory | A moved or archived directory would lack acknowledged batches. |
 
-**Cost.** Twice the journal's writes and space. The simulated disk has no mirrors, since its copies overwrite no file.
+**Cost.** Twice the journal's writes and space. On an overloaded machine, three runs of `bench kv` could not resolve a difference: 4,900 to 6,000 updates/s with the mirror, and 4,600 to 12,600 without. The simulated disk has no mirrors, since its copies overwrite no file.
 
 **Test.** `test_copy_over_a_link_of_the_journal_loses_no_update`, `test_mirror_stays_as_long_as_a_directory_links_its_file`. The first replaces a test that required the linked file itself to stay unchanged.

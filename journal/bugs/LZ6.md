@@ -11,6 +11,6 @@ A replica with peers verifies its extents only if their file is too short.
 
 **Rejected.** Link counts and sizes miss a file that is overwritten in place, and one that a later write has extended again.
 
-**Cost.** Each stop reads the log after the checkpoint. That of a sole replica also reads the checkpoint.
+**Cost.** Each stop reads the log after the checkpoint. That of a sole replica also reads the checkpoint: with 1 GiB on an overloaded machine, `down` took 2.7 to 4.6 s in place of 0.2 s.
 
 **Test.** `StopDamageTest.GracefulStopRewritesEachFileOfASoleReplica`, `DamageTest.GracefulStopRewritesTheTruncatedExtentsOfEveryReplica`.

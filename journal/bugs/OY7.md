@@ -10,7 +10,14 @@
 
 **Still open** once every copy has released the update. Take a second run, in which node 0 never gets the prepare, the client reports an abort, and a single-node update writes the same bytes to node 0. After node 0's checkpoint the surviving disks of both runs have the same images, the same open vote, and no other record of the attempt. The first run needs a commit, and the second an abort, so no rule of the salvage is right in both. The checks therefore keep their exemption for a listed vote with a missing participant.
 
-**Rejected.** Keeping an outcome until every replica of every participant has it. The primary would need the open votes of each absent follower. That covers a crashed follower, but not a reverted disk, on which any past vote can be open. It was not built.
+**Rejected.** Keeping an outcome until every replica of every participant has it. Neither variant was built.
+
+| Variant | Problem |
+|---|---|
+| Keep each outcome that an absent replica lacks | The memory grows with every multi-node update for as long as that replica is down. |
+| Keep only the outcomes of the votes that were sent to it before its crash | It is bounded, and would fix the test's case. But a follower that catches up passes through every vote since its crash, and can crash with any of them open. So can a reverted disk. A new primary also does not know what its predecessor has sent. |
+
+Neither would give an untorn result if a later update spans the same nodes: its part on the incomplete node is destroyed, and the other nodes keep theirs.
 
 **Cost.** None.
 

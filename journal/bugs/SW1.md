@@ -8,6 +8,6 @@
 
 **Fix.** The length of the second lock of [OW1](OW1.md) grows every 100 ms during a repair, and `down` reads it in place of a poll.
 
-**Cost.** None.
+**Cost.** A replica that does not handle the signal is killed after 5 s at the earliest. Without that wait, `down --timeout 1ms` killed a repairing replica in 2 of 5 runs.
 
 **Test.** `test_down_waits_beyond_its_timeout_for_a_repair_from_memory`.

@@ -36,6 +36,8 @@ constexpr Duration kKillTimeout = 30s;
 constexpr Duration kRepairPollInterval = 1s;
 // The time after a replica's last report of a repair, in which it must exit or report it again.
 constexpr Duration kRepairReportTimeout = 30s;
+// However short the timeout is, a replica gets this long to handle the signal and report a repair.
+constexpr Duration kSignalHandlingTimeout = 5s;
 constexpr Duration kProxyStartTimeout = 10s;
 constexpr Duration kProxyPollInterval = 5ms;
 
@@ -97,9 +99,13 @@ struct StopTarget {
 
 // A replica that repairs its files may have the only intact copy in memory. Unless it is a sole
 // replica, it exits by itself if the repair stalls; see ReplicaCore::schedule_exit_timeout.
-void extend_repair_deadlines(std::span<StopTarget* const> targets) {
+void extend_repair_deadlines(std::span<StopTarget* const> targets, Clock::time_point signal_time) {
   for (StopTarget* target : targets) {
-    const off_t count = target->process ? find_stop_count(*target->process) : 0;
+    if (target->process == nullptr || target->process->is_manager()) continue;
+    const off_t count = find_stop_count(*target->process);
+    if (count == 0 && Clock::now() < signal_time + kSignalHandlingTimeout) {
+      target->deadline = std::max(target->deadline, Clock::now() + kRepairPollInterval);
+    }
     if (count <= target->stop_count) continue;
     target->deadline = std::max(target->deadline, Clock::now() + kRepairReportTimeout);
     if (std::exchange(target->stop_count, count) != 1) continue;
@@ -122,13 +128,14 @@ StatusOr<size_t> stop_targets(std::span<StopTarget> targets, int signal_number, 
     target.deadline = Clock::now() + timeout;
     running_targets.push_back(&target);
   }
+  const Clock::time_point signal_time = Clock::now();
   std::vector<std::string> killed_names;
   while (!running_targets.empty()) {
     const Clock::time_point poll_time = Clock::now() + kRepairPollInterval;
     std::erase_if(running_targets, [&](const StopTarget* target) {
       return wait_for_exit(target->descriptor, std::min(poll_time, target->deadline));
     });
-    if (signal_number != SIGKILL) extend_repair_deadlines(running_targets);
+    if (signal_number != SIGKILL) extend_repair_deadlines(running_targets, signal_time);
     std::erase_if(running_targets, [&](const StopTarget* target) {
       if (wait_for_exit(target->descriptor, Clock::now())) return true;
       if (Clock::now() < target->deadline) return false;

@@ -118,7 +118,7 @@ class Server {
         return spdlog::warn("only SIGKILL ends a replica that is {}", kRepairProblem);
       return stop_loop({StatusCode::kAborted, "a second signal interrupted the graceful stop"});
     }
-    publish_stop_count(lock_, 1);
+    publish_stop_count(lock_, is_repairing() ? 2 : 1);
     if (process_.is_manager()) {
       manager_->stop([this] { stop_loop({}); });
     } else {
@@ -128,7 +128,7 @@ class Server {
                    "stopped, but the other replicas do not serve, or the disk is full or stalled"});
       });
       repair_timer_.emplace(*loop_);
-      report_repair(2);
+      report_repair(3);
     }
   }
 
