@@ -8,9 +8,12 @@ Without proxies, a server with that limit and 500 clients refused new ones.
 **Cause.** A client without a leader keeps one connection per replica, or per host. Neither side ranked those below the connections for transactions.
 
 **Fix.** A parallel witness connection opens only if the lowest free descriptor is in the lower half of the limit. All of them close at their next heartbeat once the descriptor at three quarters is in use.
-A full replica closes its oldest witness connection for each new client, except during a poll, which would then end without that witness.
+A full replica that reaches no leader closes its oldest parallel connection for each new client. Each client's first witness connection stays, as in 0.5.0.
+
+**First attempt (LW2, LW4).** It closed any witness connection, except during a poll. An independent model-run test of that fix found that a replica then closed the only route of a witness, and a reverted node served old bytes.
+And a paused client kept a poll open for ever, so that nothing was closed.
 
 **Cost.** A process that uses half of its descriptors falls back to the one connection that tries the replicas in turn, and so to the exposure of WIT7.
 A process that opens a quarter of its limit within 2 s can still reach the limit.
 
-**Tests.** `test_clients_without_a_manager_leave_descriptors_free`, `test_full_replica_prefers_clients_to_witnesses`.
+**Tests.** `test_clients_without_a_manager_leave_descriptors_free`, `test_full_replica_prefers_clients_to_witnesses`, `ProofRelayTest`.

@@ -60,6 +60,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [DX9](DX9.md) | scattered reads of an empty node left up to 2 GiB of page tables |
 | [BX5](BX5.md) | a client that closed during a read of a paused node left its locks on healthy nodes |
 | [KZ6](KZ6.md) | a client that closed with unsent output left its locks on healthy nodes |
+| [LW1](KZ6.md) | a closing client gave up on a slow link |
 | [CY3](CY3.md) | a client that was cut off from one node could not read durable bytes of another |
 | [KB30-idle](KB30-idle.md) | a new update of an idle client without a background thread stayed unknown for good |
 | [CZ3](CZ3.md) | after a reused ballot, a client called an update durable that no disk had ever had |
@@ -254,7 +255,9 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [QY2](QY2.md) | a rebuilt host with a manager let two sides commit (*partly open*) |
 | [QZ2](QZ2.md) | an empty process that never voted took the vote from the real directory (*partly open*) |
 | [WIT7](WIT7.md) | a client behind silent servers missed the poll of a restart (*partly open*) |
+| [LW3](WIT7.md) | a reset just before the poll hid a witness |
 | [QZ1](QZ1.md) | while no manager led, the clients' witness connections used up descriptors |
+| [LW2, LW4](QZ1.md) | a full replica closed the only connection of a witness, or none at all |
 | [GX9](GX9.md) | after a failed move of the only manager, no manager could run |
 | [CZ5](CZ5.md) | a replica's own delayed registration superseded it |
 | [OZ6](OZ6.md) | without a leader, `status` ignored the nodes that an older file lacked |
@@ -469,6 +472,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [PD12](PD12.md) | the smallest `max_buffer_bytes` stopped an idle cluster |
 | [PD14](PD14.md) | `add-nodes` gave new replicas the port of `proxy_port` |
 | [BUF5](BUF5.md) | a request above `max_buffer_bytes` timed out without its cause |
+| [LW5](BUF5.md) | a request just above `max_buffer_bytes` was refused, although it could pass |
 
 ## The file-system library
 

@@ -14,7 +14,9 @@ A replica now tells the client whether it reaches the leader, and keeps the conn
 **Second fix.** A connection to the leader that fell silent in the last 3.5 s before the poll also made a client miss it. No earlier wait removes that interval, but the leader knows that a peer has not replied. It then polls once more, 4.9 s later.
 That showed a further flaw: a busy leader could spend the whole timeout on sending 4,000 requests, and end the poll before it read any reply. The timeout now starts in the next pass.
 
-**Still open.** With more than 32 replicas, the replicas of one host are tried in turn. A connection that is reset just before the poll looks like the exit of its client, which then has less than one attempt.
+**Third fix (LW3).** An independent model-run test of the second found that a reset of that connection within 250 ms before the poll also hid the client. A client now sends `Disconnect` when it closes, and any other end of a subscription shortly before the poll causes the second one.
+
+**Still open.** With more than 32 replicas, the replicas of one host are tried in turn. A replica does not tell the leader of a witness connection that is reset just before the poll, and one at its descriptor limit refuses witnesses.
 A process that uses half of its descriptor limit opens no parallel connections; see [QZ1](QZ1.md).
 
 Three designs for the replicas of one host were worked out, and none was built. With c connections, a client needs n / c attempts for n replicas, so each trades the wait against the load.
@@ -25,7 +27,9 @@ Three designs for the replicas of one host were worked out, and none was built. 
 | At least 32 groups, whatever the hosts | 43 s for that host. Its 4,000 clients would make 64,000 handshakes per second whenever no manager leads. |
 | Try all replicas of a host at once after a timeout there | An overloaded host would get 600 times the handshakes. |
 
-**Cost.** Up to 128 more connections per client while it reaches no leader. 2.25 s more per restart for each further 128 hosts. 4.9 s more per restart beside a paused or silent client or replica.
+That test named two cheaper designs for a part, also not built: one more attempt for each unregistered replica of a host, and one connection per replica up to 128 of them.
 
-**Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss`, `ClientBehindManySilentHostsIsAsked` and `SilentLeaderLinkTest`. `ClientReachesTheOnlyAnsweringReplicaOfAHost` is an expected failure.
+**Cost.** Up to 128 more connections per client while it reaches no leader. 2.25 s more per restart for each further 128 hosts. 4.9 s more per restart beside a paused or silent client or replica, or a client that is killed meanwhile.
+
+**Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss`, `ClientBehindManySilentHostsIsAsked` `SilentLeaderLinkTest` and `ClientWhoseSubscriptionIsResetJustBeforeThePollIsAsked`. `ClientReachesTheOnlyAnsweringReplicaOfAHost` is an expected failure.
 `SilentClientsDelayARestartByOneMorePoll` and the tests with `pause_beyond_client_poll` allow exactly those 4.9 s more.

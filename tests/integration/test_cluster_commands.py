@@ -62,3 +62,16 @@ def test_config_refuses_the_port_of_a_server_as_proxy_port(allocate_cluster):
     cluster.add_settings("proxy_port = 7401")
     result = cluster.run("config", check=False)
     assert result.returncode == 2 and "proxy_port=7401 is the port of node 0" in result.stderr
+
+
+def test_request_that_its_header_takes_over_the_buffer_limit_is_retried(start_cluster):
+    cluster = start_cluster(1, 1)
+    cluster.stop()
+    cluster.add_settings('max_buffer_bytes = "1MiB"')
+    cluster.start()
+    with minitx.connect(cluster.cluster_file) as client:
+        transaction = minitx.Minitransaction().write(0, 0, b"x" * (1 << 20))
+        try:
+            assert client.create_session().execute(transaction, timeout=3).committed
+        except minitx.AbortedError as error:
+            assert "max_buffer_bytes" in str(error)

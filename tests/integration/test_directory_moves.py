@@ -74,6 +74,15 @@ def test_release_refuses_a_copy_at_the_first_path_of_its_source(start_cluster):
     cluster.run("release", source, "--to", f"{reserve_hosts(1)[0]}:7500")
 
 
+def test_release_refuses_a_configured_copy_that_has_never_started(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    source = change_data_directory(cluster)
+    copy = shutil.copytree(source, cluster.directory / "node-0-0")
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("moved", "node-0-0"))
+    result = cluster.run("release", copy, "--to", f"{reserve_hosts(1)[0]}:7500", check=False)
+    assert result.returncode != 0 and f"source_directory={source}" in result.stderr
+
+
 def test_release_refuses_the_original_of_a_source_with_a_new_path(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=1)
     cluster.stop()

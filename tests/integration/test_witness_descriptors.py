@@ -68,9 +68,10 @@ def test_full_replica_prefers_clients_to_witnesses(start_cluster):
     pid = cluster.get_primary(0)["pid"]
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(minitx.connect(cluster.cluster_file, timeout=60))
-                   for _ in range(50)]
+                   for _ in range(32)]
         cluster.stop("--kill", "--manager", 0)
         # The last quarter of the limit is reserved.
         wait_until(lambda: count_descriptors(pid) >= 96, "a full replica")
-        for client in clients:
+        # Each client keeps one witness connection beside its parallel one.
+        for client in clients[:12]:
             client.create_session().execute(minitx.Minitransaction().add(0, 0, 1), timeout=20)

@@ -17,7 +17,8 @@ class ConnectionDrainer {
   ConnectionDrainer(LoopDriver& driver, std::unique_ptr<Network> network,
                     std::vector<std::unique_ptr<Connection>> connections);
 
-  // Waits until the peers have closed the connections, or until none has taken a byte for 1 s.
+  // Waits until the peers have closed the connections, or for 1 s none has taken a byte or
+  // answered a request.
   void drain_connections(LoopDriver::Lock& lock);
 
  private:
@@ -27,6 +28,7 @@ class ConnectionDrainer {
   const std::unique_ptr<Network> network_;
   std::list<MessageChannel> channels_;
   bool is_drained_;
+  bool has_new_reply_ = false;
 };
 
 }  // namespace minitx

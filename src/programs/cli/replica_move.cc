@@ -37,7 +37,8 @@ Status make_release_error(MembershipEditor& editor, const ClusterProcess& replic
                           const Host& host) {
   MINITX_ASSIGN_OR_RETURN(const std::string address, editor.create_allocator()(host.name));
   return make_error(StatusCode::kInvalidArgument,
-                    "{} is the only copy of its node; stop it, run `minitx release {} --to {}`, "
+                    "{} is the only copy of its node; stop it, run `minitx release {} --to {}` "
+                    "with that host's --cluster, "
                     "copy that directory to the new host, and run this command there with its path "
                     "as --data-directory",
                     replica.get_name(), replica.data_directory, address);

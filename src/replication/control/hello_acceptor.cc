@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "protocol/leader_watcher.h"
+#include "protocol/witness_groups.h"
 
 namespace minitx {
 namespace {
@@ -64,8 +65,9 @@ void HelloAcceptor::handle_hello(uint64_t connection_id, ByteView message) {
   if (!hello.ok()) return send_refusal(*connection, hello.status());
   Status capacity;
   if (is_client_connection(*connection, *hello) && listener_ && connection->has_own_socket()) {
-    capacity = hello->purpose == ConnectionPurpose::kWitness ? listener_->check_capacity(0)
-                                                             : check_capacity(0);
+    const bool is_parallel_witness =
+        hello->purpose == ConnectionPurpose::kWitness && hello->sender_id == kParallelWitnessId;
+    capacity = is_parallel_witness ? listener_->check_capacity(0) : check_capacity(0);
   }
   if (capacity.ok()) return callback_(std::move(connection), *hello);
   if (std::has_single_bit(++refused_count_)) {

@@ -83,7 +83,8 @@ void ClientPoller::start_poll() {
   }
   std::vector<NodeId> node_ids = advance_requests(PollState::kQueued, PollState::kRunning);
   is_polling_ = true;
-  is_poll_incomplete_ = false;
+  is_poll_incomplete_ =
+      client_loss_time_ > scheduler_.get_time() - compute_reconnection_delay(attempt_count_);
   poll_start_time_ = scheduler_.get_time();
   // Sending thousands of requests can take this pass longer than the timeout.
   timer_.start_after(kNextPassDelay, [this] { start_poll_timeout(); });

@@ -25,6 +25,8 @@ class ClientPoller {
   // remove_peer.
   PeerId add_peer(MessageChannel& channel);
   void remove_peer(PeerId peer_id);
+  // A subscription has closed without a Disconnect, so its client may be seeking another server.
+  void record_lost_client() { client_loss_time_ = scheduler_.get_time(); }
   void record_reply(PeerId peer_id, const ProofReply& reply);
 
   // Sets how many attempts a client may need, by count_witness_attempts.
@@ -71,9 +73,10 @@ class ClientPoller {
   TimePoint reconnection_start_time_;
   TimePoint reconnection_end_time_ = TimePoint::min();
   TimePoint poll_start_time_;
+  TimePoint client_loss_time_ = TimePoint::min();
   // From the start of a poll until finish_poll.
   bool is_polling_ = false;
-  // That poll has timed out, or has lost a peer.
+  // That poll has timed out, or a peer was lost during it or shortly before.
   bool is_poll_incomplete_ = false;
   // Pending while a request is queued or a poll is running.
   Timer timer_;

@@ -1,5 +1,7 @@
 #include "manager/subscriber_set.h"
 
+#include "protocol/transaction_messages.h"
+
 namespace minitx {
 namespace {
 
@@ -32,6 +34,10 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
       subscriber->channel->send(WitnessHeartbeat{.reaches_leader = true});
       return true;
     }
+    if (decode_message<Disconnect>(message)) {
+      subscriber->is_running_client = false;
+      return true;
+    }
     const auto probe = decode_message<SubscriptionProbe>(message);
     if (!probe) return false;
     answer_probe(*subscriber, probe->refresh_id);
@@ -40,6 +46,7 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
     return true;
   };
   const auto on_close = [this, subscriber] {
+    if (subscriber->is_running_client) poller_.record_lost_client();
     poller_.remove_peer(subscriber->poll_peer_id);
     subscribers_.erase(subscriber);
   };
@@ -47,6 +54,7 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
   // A command has no proofs, and a client without a failure entry has only just started.
   if (is_witness || hello.sender_id != 0) {
     subscriber->poll_peer_id = poller_.add_peer(*subscriber->channel);
+    subscriber->is_running_client = !is_witness;
   }
   if (hello.failure_log.epoch != 0) poller_.extend_reconnection_period();
 }

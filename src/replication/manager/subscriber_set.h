@@ -31,6 +31,7 @@ class SubscriberSet {
   struct Subscriber {
     std::optional<MessageChannel> channel;
     ClientPoller::PeerId poll_peer_id = 0;
+    bool is_running_client = false;  // Until its Disconnect.
     TimePoint probe_time = TimePoint::min();
     uint64_t requested_refresh_id = 0;
     const std::shared_ptr<bool> lifetime = std::make_shared<bool>();

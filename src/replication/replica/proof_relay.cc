@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/witness_groups.h"
+
 namespace minitx {
 namespace {
 
@@ -30,6 +32,7 @@ void ProofRelay::accept_connection(std::unique_ptr<Connection> connection, const
         message, [&](const auto& decoded) { return handle_message(*client, decoded); });
   };
   const auto on_close = [this, client] { remove_client(client); };
+  client->is_evictable = hello.sender_id == kParallelWitnessId && connection->has_own_socket();
   client->channel.emplace(on_message, on_close).adopt(std::move(connection));
   client->failure_log = hello.failure_log;
   send_missing_entries(*client);
@@ -45,10 +48,8 @@ void ProofRelay::remove_client(std::list<Client>::iterator client) {
 }
 
 bool ProofRelay::evict_client() {
-  // A poll would end without that client's proofs.
-  if (poll_.is_running()) return false;
-  const auto client = std::ranges::find_if(
-      clients_, [](Client& each) { return each.channel->get_connection().has_own_socket(); });
+  if (manager_.is_registered()) return false;
+  const auto client = std::ranges::find_if(clients_, &Client::is_evictable);
   if (client == clients_.end()) return false;
   remove_client(client);
   return true;

@@ -19,7 +19,8 @@ class ProofRelay {
   void accept_connection(std::unique_ptr<Connection> connection, const Hello& hello);
   // Replies once every client has. The manager's timeout covers a silent client.
   void handle_request(const ProofRequest& request);
-  // Closes the oldest connection that has its own socket. Returns false if there is none.
+  // Closes the oldest parallel connection that has its own socket. Returns false if there is none,
+  // or if the replica reaches the leader, which makes each connection its client's only one.
   bool evict_client();
 
  private:
@@ -27,6 +28,7 @@ class ProofRelay {
     std::optional<MessageChannel> channel;
     ProofPoll::PeerId peer_id = 0;
     FailureLogSummary failure_log;
+    bool is_evictable = false;
   };
 
   void remove_client(std::list<Client>::iterator client);

@@ -16,6 +16,8 @@ using Stage = Transaction::Stage;
 
 // Replies also wait for locks and syncs, which say nothing about the node's liveness.
 constexpr Duration kMaxResponseTimeSample = 25ms;
+// Depending on how it arrives, a request can exceed max_buffer_bytes by the read that completes it.
+constexpr size_t kMaxExcessBytes = size_t{256} << 10;
 
 Status make_malformed_reply_error(const Transaction& transaction, StatusCode code) {
   return make_error(code, "a reply does not match the items: transaction_id={}", transaction.id);
@@ -72,25 +74,30 @@ void AttemptRunner::start_attempt(Transaction& transaction) {
                                 transaction.id, durability_.get_failure_log().get_epoch()));
   }
   if (transaction.is_expiring) {
+    if (Status status = check_request_sizes(transaction, 0); !status.ok())
+      transaction.last_error = std::move(status);
     return fail_transaction(
         transaction,
         make_error(StatusCode::kAborted, "not committed within the timeout: transaction_id={}: {}",
                    transaction.id, transaction.last_error.message()));
   }
-  if (Status status = check_request_sizes(transaction); !status.ok()) {
+  if (Status status = check_request_sizes(transaction, kMaxExcessBytes); !status.ok()) {
     return fail_transaction(transaction, std::move(status));
   }
   if (gate_.admit_transaction(transaction)) send_prepares(transaction);
 }
 
-// A primary would close the connection during each attempt.
-Status AttemptRunner::check_request_sizes(const Transaction& transaction) {
-  if (transaction.plan.get_total_bytes() < kLargeMessageBytes) return {};
+// A primary would close the connection during each attempt. One with many connections allows more
+// than its limit, so the first attempt is always sent.
+Status AttemptRunner::check_request_sizes(const Transaction& transaction, size_t excess_bytes) {
+  if (transaction.attempt_count == 0 || transaction.plan.get_total_bytes() < kLargeMessageBytes)
+    return {};
   for (const TransactionPlan::Share& share : transaction.plan.get_shares()) {
     const uint64_t max_bytes = links_.get_link(share.node_id).get_max_request_bytes();
     if (max_bytes == 0) continue;
     transaction.plan.fill_prepare(share, prepare_);
-    if (const size_t request_bytes = get_encoded_size(prepare_); request_bytes > max_bytes) {
+    if (const size_t request_bytes = get_encoded_size(prepare_);
+        request_bytes > max_bytes + excess_bytes) {
       return make_error(StatusCode::kInvalidArgument,
                         "the request exceeds the buffers of its node: node_id={} request_bytes={} "
                         "max_buffer_bytes={}",

@@ -50,7 +50,7 @@ class AttemptRunner final : private BallotChecker::Observer {
   void handle_link_down(NodeId node_id, bool was_ready);
 
  private:
-  Status check_request_sizes(const Transaction& transaction);
+  Status check_request_sizes(const Transaction& transaction, size_t excess_bytes);
   void send_prepares(Transaction& transaction);
   // Returns nullptr until the node has sent a VoterSet.
   BallotChecker* find_ballot_checker(NodeId node_id) const {

@@ -33,6 +33,7 @@ class Coordinator final : private LinkObserver, private ManagerSubscription::Obs
   void announce_disconnect() {
     runner_.revoke_open_attempts();
     links_.broadcast_message(Disconnect{});
+    subscription_.announce_disconnect();
   }
   // Returns the connections whose revocations or backlog the node may not have read yet. A node
   // closes its connection at the Disconnect. Only the destructor may follow.

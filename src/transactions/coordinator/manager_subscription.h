@@ -8,6 +8,7 @@
 #include "coordinator/replica_inquiry.h"
 #include "protocol/data_loss.h"
 #include "protocol/leader_watcher.h"
+#include "protocol/transaction_messages.h"
 #include "protocol/witness_link_set.h"
 
 namespace minitx {
@@ -44,6 +45,8 @@ class ManagerSubscription final : private ReconnectingChannel::Owner,
   // Asks to get the next failure entry before the subscribers that start to wait later. Without a
   // manager, asks a replica for it.
   void announce_wait();
+  // Tells the manager that no restart must wait for this client to reconnect.
+  void announce_disconnect() { channel_.get_channel().send(Disconnect{}); }
   // Does nothing between two connections, so repeat it after Observer::handle_server_answer.
   void send_claim(const DataLossClaim& claim) {
     channel_.get_channel().send(claim);

@@ -55,8 +55,8 @@ class NodeLink final : private ConnectionHandler {
   bool is_ready() const { return token_ != 0; }
   // Precondition: is_ready().
   Token get_token() const { return token_; }
-  // Returns Welcome::max_request_bytes, or 0 unless the link is ready.
-  uint64_t get_max_request_bytes() const { return is_ready() ? max_request_bytes_ : 0; }
+  // Returns the last Welcome::max_request_bytes, or 0 before the first Welcome.
+  uint64_t get_max_request_bytes() const { return max_request_bytes_; }
   // The latest persisted LSN with a proof. It stays while the node has a data loss.
   const DataLossClaim& get_proven_lsn() const { return proven_lsn_; }
   // The same LSN and proof, for a participant.

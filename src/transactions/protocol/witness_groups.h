@@ -13,6 +13,9 @@ inline constexpr size_t kMaxWitnessGroupCount = 128;
 // In a cluster with more replicas, those of one host share a group.
 inline constexpr size_t kMaxUngroupedReplicaCount = 32;
 
+// The Hello::sender_id of a group's connection. The other witness connections have 0.
+inline constexpr uint64_t kParallelWitnessId = 1;
+
 // The replicas that one connection tries in turn.
 struct WitnessGroup {
   // Each element has the replicas of one host, and is not empty.

@@ -77,6 +77,7 @@ void WitnessLink::open_connection() {
   channel_.send(Hello{.cluster_id = cluster_id_,
                       .purpose = ConnectionPurpose::kWitness,
                       .node_id = server.node_id,
+                      .sender_id = group_ ? kParallelWitnessId : 0,
                       .failure_log = failure_log_.create_summary()});
   send_heartbeat(group_
                      ? kMaxAnswerTimeout

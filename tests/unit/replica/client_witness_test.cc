@@ -372,6 +372,29 @@ TEST_P(SilentLeaderLinkTest, ClientThatLosesTheLeaderJustBeforeThePollIsAsked) {
 
 INSTANTIATE_TEST_SUITE_P(, SilentLeaderLinkTest, testing::Values(0, 700, 1400, 2100, 2600));
 
+TEST_F(ClientWitnessTest, ClientWhoseSubscriptionIsResetJustBeforeThePollIsAsked) {
+  start_cluster(1);
+  const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+  increment_counter();
+  restart_on_snapshot(get_replica(0), old_disk);
+  world_.run_for(get_poll_delay() - 100ms);
+  world_.get_network().reset_connections(client_process_.get_host_name());
+  world_.run_for(1ms);
+  partition_client_from_managers();
+  EXPECT_FALSE(can_new_client_read());
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
+}
+
+TEST_F(ClientWitnessTest, ClientThatClosesJustBeforeThePollDelaysNoRestart) {
+  start_cluster(1);
+  add_readers(1);
+  world_.schedule_task(get_poll_delay() - 100ms, [this] {
+    other_clients_[0].coordinator.announce_disconnect();
+    world_.schedule_task(10ms, [this] { other_clients_.clear(); });
+  });
+  EXPECT_LT(measure_restart(), get_poll_delay() + 100ms);
+}
+
 TEST_F(ClientWitnessTest, SilentClientsDelayARestartByOneMorePoll) {
   start_cluster(3);
   increment_counter();
