@@ -11,6 +11,7 @@ import struct
 import time
 import types
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 from known_bugs import expect_known_bug
@@ -480,6 +481,18 @@ def test_a_writer_gets_no_write_lease(file_paths, name):
         os.close(os.dup(descriptor))
         with pytest.raises(BlockingIOError):
             fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+
+
+def test_proc_shows_no_use_of_a_written_file_by_the_mount(single_node, tmp_path):
+    """`fuser -k` kills each process whose mappings or descriptors include the file."""
+    root = tmp_path / "mount"
+    with mount_file_system(single_node, root) as mount, open(root / "file", "wb") as file:
+        status = os.fstat(file.fileno())
+        device = f" {os.major(status.st_dev):02x}:{os.minor(status.st_dev):02x} "
+        assert device not in Path(f"/proc/{mount.pid}/maps").read_text()
+        for path in Path(f"/proc/{mount.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                assert not os.path.samestat(path.stat(), status)
 
 
 def test_an_umount_follows_the_close_of_a_writer_at_once(single_node, tmp_path):

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/openat2.h>
 #include <sched.h>
-#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -13,6 +12,7 @@
 #include <array>
 #include <climits>
 #include <cstdio>
+#include <set>
 #include <system_error>
 #include <thread>
 
@@ -107,16 +107,19 @@ int reopen_file(int descriptor, int open_flags) {
   return file.is_open() ? 0 : errno;
 }
 
-}  // namespace
-
-bool run_on_node(const MountLocation& mount, const NodeLocation& node,
-                 const std::function<bool(int descriptor)>& action) {
+// Runs `action` on a new thread that has only `kept_descriptors`. Returns false if that fails.
+bool run_on_new_thread(const std::set<int>& kept_descriptors, const std::function<bool()>& action) {
   bool is_successful = false;
   try {
     std::thread([&] {
-      if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
-      const FileDescriptor file = open_node(mount, node);
-      is_successful = file.is_open() && action(file.get());
+      const int end_descriptor = kept_descriptors.empty() ? 0 : *kept_descriptors.rbegin() + 1;
+      if (close_range(end_descriptor, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
+      int first_descriptor = 0;
+      for (const int descriptor : kept_descriptors) {
+        if (descriptor > first_descriptor) close_range(first_descriptor, descriptor - 1, 0);
+        first_descriptor = descriptor + 1;
+      }
+      is_successful = action();
     }).join();
   } catch (const std::system_error&) {
     return false;
@@ -124,19 +127,30 @@ bool run_on_node(const MountLocation& mount, const NodeLocation& node,
   return is_successful;
 }
 
-std::shared_ptr<void> map_node(const MountLocation& mount, FuseNodeId node_id) {
-  std::shared_ptr<void> mapping;
-  run_on_node(mount, {.id = kRootNodeId}, [&](int root) {
-    // Unlike an open of the root directory, this causes no event of inotify.
-    if (unshare(CLONE_FS) != 0 || fchdir(root) != 0) return false;
+}  // namespace
+
+bool run_on_node(const MountLocation& mount, const NodeLocation& node,
+                 const std::function<bool(int descriptor)>& action) {
+  return run_on_new_thread({}, [&] {
+    const FileDescriptor file = open_node(mount, node);
+    return file.is_open() && action(file.get());
+  });
+}
+
+void open_hidden_node(const HiddenFile& root, dev_t device_number, FuseNodeId node_id,
+                      const HiddenFile& file) {
+  run_on_new_thread({root.get_receiver(), file.get_sender()}, [&] {
+    const FileDescriptor directory = root.load_file();
+    // Unlike an open of the root directory, fchdir causes no event of inotify.
+    if (!refers_to_node(directory, device_number, kRootNodeId) || unshare(CLONE_FS) != 0 ||
+        fchdir(directory.get()) != 0) {
+      return false;
+    }
     FileHandle handle = make_file_handle(node_id);
-    const FileDescriptor file(open_by_handle_at(AT_FDCWD, view_file_handle(handle),
-                                                O_RDONLY | O_NONBLOCK | kKeepPagesFlag));
-    void* const address = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, file.get(), 0);
-    if (address != MAP_FAILED) mapping = {address, [](void* start) { munmap(start, 1); }};
+    file.store_file(FileDescriptor(open_by_handle_at(AT_FDCWD, view_file_handle(handle),
+                                                     O_RDONLY | O_NONBLOCK | kKeepPagesFlag)));
     return true;
   });
-  return mapping;
 }
 
 PathState walk_path(const MountLocation& mount, const NodeLocation& node) {

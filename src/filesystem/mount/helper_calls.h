@@ -9,10 +9,10 @@
 
 #include <atomic>
 #include <functional>
-#include <memory>
 #include <string>
 
 #include "mount/helper_replies.h"
+#include "mount/hidden_file.h"
 #include "mount/kernel.h"
 
 namespace minitx::mount {
@@ -30,9 +30,10 @@ bool run_on_node(const MountLocation& mount, const NodeLocation& node,
 // An open with this flag keeps the cached pages. Only a write would show its usual meaning.
 inline constexpr int kKeepPagesFlag = O_DSYNC;
 
-// Opens the node for reading, and returns an inaccessible mapping that keeps it open, or null on an
-// error. It uses run_on_node, and needs CAP_DAC_READ_SEARCH.
-std::shared_ptr<void> map_node(const MountLocation& mount, FuseNodeId node_id);
+// Opens the node for reading in the mount whose root is in `root`, and stores it in `file`. It
+// blocks like run_on_node, and needs CAP_DAC_READ_SEARCH.
+void open_hidden_node(const HiddenFile& root, dev_t device_number, FuseNodeId node_id,
+                      const HiddenFile& file);
 
 // These two use run_on_node. The second stores the id of its thread just before the rename.
 PathState walk_path(const MountLocation& mount, const NodeLocation& node);

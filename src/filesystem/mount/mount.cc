@@ -16,6 +16,7 @@
 #include "mount/server.h"
 #include "mount/signals.h"
 #include "mount/watchdog.h"
+#include "runtime/tcp_network.h"
 
 namespace minitx::mount {
 namespace {
@@ -108,6 +109,7 @@ Status mount_and_serve(Client& client, SessionData data, const FileDescriptor& d
 }  // namespace
 
 Status run_mount(Client& client, const FileDescriptor& directory, MountOptions options) {
+  raise_descriptor_limit();
   MINITX_ASSIGN_OR_RETURN(
       const auto file_system,
       make_status_or(fs::FileSystem::open(client, {.ack = Acknowledgment::kDurable,

@@ -2,7 +2,7 @@
 //
 // FUSE has no request for a lease, but the kernel grants one for writing only to the sole open file
 // of an inode. A guard is a second open file. It belongs to a detached clone of the mount, so it
-// makes no umount fail, and a mapping keeps it, so it needs no descriptor.
+// makes no umount fail.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,8 +12,8 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 
-#include "base/file_descriptor.h"
 #include "mount/helper_calls.h"
 #include "mount/notifier_pool.h"
 
@@ -22,9 +22,6 @@ namespace minitx::mount {
 // Only one thread may call its methods.
 class WriteLeaseGuards {
  public:
-  // A quarter of the default of vm.max_map_count.
-  static constexpr size_t kMaxGuardCount = 16384;
-
   // Returns the job that opens the node's guard, or null if none is to be opened. The job may run
   // on any thread, and blocks until the mount has served its requests.
   std::function<bool()> add_guard(const MountLocation& mount, FuseNodeId node_id);
@@ -37,12 +34,12 @@ class WriteLeaseGuards {
 
  private:
   struct Guard {
-    std::shared_ptr<void> mapping;
+    std::shared_ptr<HiddenFile> file;
     std::atomic<bool> is_opening = true;
   };
   struct Clone {
     std::once_flag open_flag;
-    FileDescriptor root;
+    std::optional<HiddenFile> root;
   };
 
   absl::flat_hash_map<FuseNodeId, std::shared_ptr<Guard>> guards_;
