@@ -81,3 +81,14 @@ def test_down_does_not_interrupt_a_stop_that_has_begun(start_cluster):
     wait_until(lambda: "stopping on signal" in log_path.read_text(), "the start of the stop")
     cluster.run("down", "--node", 0, "--replica", 1, check=False)
     assert log_path.read_text().count("stopping on signal") == 1
+
+
+def test_down_lets_a_sole_replica_verify_its_files_beyond_the_timeout(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("write", 0, 0, "kept")
+    for path in cluster.directory.glob("node-0-0/log-*"):
+        os.truncate(path, 0)
+    result = cluster.run("down", "--node", 0, "--timeout", "1ms", check=False)
+    assert "SIGKILL" not in result.stderr
+    cluster.start()
+    assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"

@@ -92,6 +92,7 @@ struct StopTarget {
   std::string name;
   FileDescriptor descriptor;                // A pidfd.
   const ClusterProcess* process = nullptr;  // Null for the proxy.
+  bool is_sole_replica = false;
   Clock::time_point deadline;
   // The highest result of find_stop_count, or 1. A higher value reports a repair.
   off_t stop_count = 1;
@@ -103,7 +104,9 @@ void extend_repair_deadlines(std::span<StopTarget* const> targets, Clock::time_p
   for (StopTarget* target : targets) {
     if (target->process == nullptr || target->process->is_manager()) continue;
     const off_t count = find_stop_count(*target->process);
-    if (count == 0 && Clock::now() < signal_time + kSignalHandlingTimeout) {
+    // A sole replica cannot report while it reads its log back, and limits its stop by itself.
+    if (count == 0 ? Clock::now() < signal_time + kSignalHandlingTimeout
+                   : target->is_sole_replica) {
       target->deadline = std::max(target->deadline, Clock::now() + kRepairPollInterval);
     }
     if (count <= target->stop_count) continue;
@@ -273,7 +276,9 @@ StatusOr<size_t> stop_processes(const ClusterConfig& config,
   for (const ClusterProcess& process : processes) {
     MINITX_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_process(config, process));
     if (!descriptor.is_open()) continue;
-    targets.push_back({process.get_name(), std::move(descriptor), &process});
+    const bool is_sole_replica =
+        !process.is_manager() && config.nodes[*process.node_id].replicas.size() == 1;
+    targets.push_back({process.get_name(), std::move(descriptor), &process, is_sole_replica});
   }
   return stop_targets(targets, signal_number, timeout);
 }

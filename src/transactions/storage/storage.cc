@@ -504,6 +504,9 @@ bool Storage::verify_files(bool is_only_copy) {
     });
     verification_queue_->push_task([this] {
       log_->verify_segments(store_->get_manifest().anchor);
+      // The owner's timeout may have expired meanwhile, and must see this as progress.
+      context_.statistics.scrubbed_bytes += log_->get_replay_bytes() + kDiskBlockBytes;
+      context_.scheduler.read_clock();
       verification_ = Verification::kFinished;
       context_.handler.handle_storage_progress();
     });

@@ -520,6 +520,22 @@ TEST_F(DamageTest, StatusNamesARepairUntilTheFilesAreIntact) {
   expect_intact_directory(machine);
 }
 
+TEST_F(DamageTest, SlowReadOfTheLogSkipsNoVerificationOfTheExtents) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  machine.disk.find_file("extents")->truncate(0);
+  machine.disk.get_options().read_slowdown = 600;
+  bool has_stopped = false;
+  machine.replica->stop([&] { has_stopped = true; });
+  // A blocking read takes no simulated time, so a pause stands for it.
+  machine.process->pause();
+  world_.run_for(replica_options_.stop_timeout - 10ms);
+  machine.process->resume();
+  wait_until([&] { return has_stopped; });
+  EXPECT_FALSE(machine.replica->has_stop_timed_out());
+  expect_intact_directory(machine);
+}
+
 TEST_F(DamageTest, SoleReplicaDoesNotExitWhileAFullDiskBlocksItsRepair) {
   start_loaded_cluster(1);
   TestMachine& machine = get_replica(0);
