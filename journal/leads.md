@@ -70,3 +70,23 @@ Independent model-run tests also reported these from reading the code. They are 
 - `sendfile` beside truncations and `fallocate` stalls the file's calls for 2 s.
 - Any `ulimit -v` caps `max_buffer_bytes`, which might void the workarounds of PASS3 and PX7.
 - Beside clients, a racing update might hide a wrong count from the first scan of `fs check`, which then takes no snapshot.
+- A salvage's chunk repair might fail for ever if two replicas have the same last chunk damaged, and their checkpoints straddle an `enlarge`.
+- Of two concurrent exports, one might delete a node that the other has just reported as finished.
+- A restarted sole replica might exit if `extents` is removed while it loads, although its descriptor could still read everything.
+- `config --update` might revert the move of a sole replica that was made with `--no-start`.
+- An unreadable `log.tail` is ignored, so a kill and a transient read error might undo early results.
+- A restarted follower that has written no frame might store a new persisted LSN only after 5 s, in place of 200 ms.
+- `announce_change` might miss a hold that is outside its inode's group and is replaced twice.
+- `are_valid_entries` might call an extent on a node that the client does not know yet damaged.
+- A publication that replaces 8,192 maximal extents might exceed the size limit of a request.
+- An idle mount might keep removed FIFOs that had hard links.
+- The `ENOLCK` rule for a failed lookup might miss a runtime that changes threads between the lock and the `stat`.
+
+An independent model-run test of the operator's tools saw these on real processes, and did not reduce them to a script.
+
+- A power loss during a salvage on one machine left a complete `backup.json` and no tombstones, in 1 of 40 runs.
+- A repeated `replace --host` does not start the replicas that the interrupted one had moved.
+- `status` advises `salvage` for a planned node that is only unformatted.
+- `replace --data-directory` with a trailing slash puts the logs inside that directory.
+- `release --to` accepts the proxy's port.
+- Purging the package leaves `__pycache__`.

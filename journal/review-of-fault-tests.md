@@ -50,7 +50,7 @@ Another independent model-run review repaired the tests that had been judged wea
 | Intermittent test | Cause | Change |
 |---|---|---|
 | `test_manager_stores_persisted_lsns_while_replicas_run` | It sampled `persisted_lsn` before the last records were confirmed, and the manager stores only every 500 ms. With syncs of 30 to 90 ms, the sampled value was never stored in 2 of 4 runs. The log of the first failure was not available. | It waits for `last_lsn`, which is at least as high. |
-| `DurableLoopOverSeveralNodesNeedsOneSyncPerCommit` | With syncs of 40 ms, the loop of a sole replica has a second state with [three syncs per commit](bugs/KB13.md). | That case keeps 0.425 over 1,000 syncs, in place of 100, and needs 0.3 over the first 100. So it is weaker for the first 100 syncs. The lowest rates of 500 seeds were 0.46 and 0.33. The other cases are unchanged. |
+| `DurableLoopOverSeveralNodesNeedsOneSyncPerCommit` | With syncs of 40 ms, the loop of a sole replica has a second state with [three syncs per commit](bugs/KB13.md). | The test now also checks 1,000 syncs. The lowest rates of 500 seeds were 0.46 over those, and 0.33 over the first 100. A limit of 0.3 for the first 100 was rejected as weaker, so 2 to 5% of the seeds still fail; the default seed passes. |
 | `OverlappingPairsOfWordsDoNotBlockEachOther/1` | Not reproduced with 3,200 seeds, and a seed always gives the same result. The largest latency has a median of 52 ms and reached 99 ms in 1,200 seeds, so a rare schedule probably exceeds the bound of 100 ms. | None |
 
 ## The earlier list

@@ -154,8 +154,9 @@ TEST(SlowDiskTest, DurableLoopOverSeveralNodesNeedsOneSyncPerCommit) {
     EXPECT_GT(measure_commits_per_sync(2), 0.85);
     // A node's only replica also syncs a confirmation.
     // Three syncs of 40 ms outlast a reservation. Each late update then fails, and its vote delays
-    // the next commit by a sync. The start can leave the loop in that state for dozens of commits.
-    EXPECT_GT(measure_commits_per_sync(1), 3 * sync_latency < 100ms ? 0.425 : 0.3);
+    // the next commit by a sync. The start can leave the loop in that state for dozens of commits,
+    // so this expectation fails with 2 to 5% of the seeds; see KB13 in docs/known-issues.md.
+    EXPECT_GT(measure_commits_per_sync(1), 0.425);
     const double commits_per_sync = measure_commits_per_sync(1, 1000);
     EXPECT_GT(commits_per_sync, 0.425);
     EXPECT_KNOWN_BUG("KB13", EXPECT_GT(commits_per_sync, 0.85));
