@@ -8,6 +8,9 @@
 
 **Fix.** Such a request waits only 250 ms for that helper, or 1 s if the kernel may not have applied an earlier `FUSE_SETATTR`. It then corrects the kernel without the lock, and the helper finishes after the call.
 
-**Cost.** That `setxattr` still takes 0.25 or 1 s.
+**A second case, MW2.** An independent model-run test of this fix found the same effect while an update had the inode lock and waited for a dead mount. A bind mount of the file then gave `ESTALE` for good.
+A timeout behind such an update now retires no node. The mount corrects the kernel without the lock, or waits for the update if the kernel discards that correction.
 
-**Test.** `test_an_update_after_a_chmod_by_another_mount_keeps_the_file_usable`.
+**Cost.** That `setxattr` still takes 0.25 or 1 s. In the second case, a lookup takes 2 s, or as long as a waiting truncation or `fallocate`.
+
+**Tests.** `test_an_update_after_a_chmod_by_another_mount_keeps_the_file_usable`, `test_an_update_that_waits_for_a_paused_mount_keeps_its_file_usable`.

@@ -150,6 +150,33 @@ def test_a_truncation_corrects_a_kernel_whose_own_truncation_is_running(file_pat
         assert sizes <= {1, 2}
 
 
+@pytest.mark.parametrize("update", [
+    pytest.param(lambda descriptor: os.pwrite(descriptor, b"new", 0), id="write"),
+    pytest.param(lambda descriptor: os.ftruncate(descriptor, 3), id="ftruncate"),
+])
+def test_an_update_that_waits_for_a_paused_mount_keeps_its_file_usable(
+    single_node, tmp_path, file_paths, update
+):
+    left, right = file_paths
+    with (
+        mount_file_system(single_node, tmp_path / "third", "--client-timeout", "1000s") as mount,
+        open_descriptor(tmp_path / "third/file"),
+        open_descriptor(left, os.O_WRONLY) as writer,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        with pause_process(mount.pid):
+            updated = executor.submit(update, writer)
+            wait_until(lambda: right.stat().st_size == 3, "the commit")
+            right.chmod(0o600)
+            status = executor.submit(left.stat)
+            # This exceeds the timeout of the helper that waits for the inode lock.
+            assert not wait([updated], timeout=3).done
+        updated.result()
+        assert status.result().st_mode & 0o777 == 0o600
+        assert os.readlink(f"/proc/self/fd/{writer}") == str(left)
+        os.close(os.open(f"/proc/self/fd/{writer}", os.O_WRONLY))
+
+
 def test_an_expired_mount_returns_no_old_bytes(single_node, tmp_path):
     left, right = tmp_path / "left/file", tmp_path / "right/file"
     with (

@@ -127,8 +127,8 @@ Task<bool> KernelCache::wait_for_exact_size(NodePointer node) {
   const uint64_t requested_count = kernel.requested_reply_count;
   const std::function<bool()> is_truncating = [&] { return node->truncation_count > 0; };
   co_await try_reload(node, is_truncating);
-  // A reload times out behind a write that waits for a silent mount.
-  co_return kernel.applied_reply_count >= requested_count || node->announcement_count == 0 ||
+  // A reload stays unfinished behind a write that waits for a silent mount.
+  co_return kernel.applied_reply_count >= requested_count || !kernel.needs_reload() ||
       node->truncation_count > 0;
 }
 
@@ -269,9 +269,19 @@ Task<> KernelCache::reload_attributes(NodePointer node) {
   if (!kernel.needs_reload() || kernel.applied_reply_count >= requested_count) co_return kDone;
   bool is_reloaded = false;
   if (may_have_pending_reply(*node)) {
-    const uint64_t reply_count = kernel.forced_reply_count + 1;
-    is_reloaded = co_await context_.kernel.force_attributes(context_.nodes.get_location(*node));
-    if (is_reloaded) kernel.record_applied_reply(reply_count);
+    while (true) {
+      const uint64_t reply_count = kernel.forced_reply_count + 1;
+      const bool was_announcing = node->announcement_count > 0;
+      is_reloaded = co_await context_.kernel.force_attributes(context_.nodes.get_location(*node));
+      if (is_reloaded) kernel.record_applied_reply(reply_count);
+      if (is_reloaded || context_.is_stopping) break;
+      if (!was_announcing && node->announcement_count == 0) break;
+      // The holder of the inode lock waits for a silent mount, and its reply starts the next
+      // reload. Until that reply, a fetch suffices, unless the kernel discards it.
+      const bool is_fetched = co_await run_fetch(node, context_.nodes.get_location(*node));
+      if (is_fetched && node->announcement_count > 0) co_return kDone;
+      co_await context_.clock.sleep_for(kFillRetryDelay);
+    }
   } else {
     if (!kernel.is_outdated()) kernel.cancel_reload();
     is_reloaded = co_await fetch_attributes(node, nullptr);
