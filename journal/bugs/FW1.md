@@ -12,5 +12,6 @@
 Invalidating only that dentry needs no privilege, but it would detach the mounts below it.
 
 **Cost.** The first lookup of a moved directory's new name takes a helper. If it is that of an update, it takes 0.1 s more, and the kernel forgets all unused names.
+A mount without the privilege first paid that each time for nothing (MW3), and now does so once.
 
-**Test.** `test_a_moved_directory_gives_eexist_beside_updates_of_its_old_parent`, whose second case is an expected failure.
+**Tests.** `AMountThatCannotDropNamesProbesTheNewParentOnce`, and `test_a_moved_directory_gives_eexist_beside_updates_of_its_old_parent`, whose second case is an expected failure.

@@ -131,10 +131,13 @@ Task<> DirectoryMoves::drop_former_dentry(NodePointer node) {
   // A count of 1 is that of the running lookup.
   if (node->former_names.empty() || node->lookup_count == 1 || node->handle_count > 0 || !parent)
     co_return kDone;
-  // Each of those calls has the lock of the parent.
-  const bool is_unlocked =
-      co_await context_.kernel.is_directory_unlocked(context_.nodes.get_location(*parent));
-  if (!is_unlocked) co_await context_.kernel.drop_unused_names();
+  // Each of those calls has the lock of the parent. Its probe is slower than a refused drop.
+  if (can_drop_names_) {
+    const bool is_unlocked =
+        co_await context_.kernel.is_directory_unlocked(context_.nodes.get_location(*parent));
+    if (is_unlocked) co_return kDone;
+  }
+  can_drop_names_ = co_await context_.kernel.drop_unused_names();
   co_return kDone;
 }
 

@@ -74,6 +74,8 @@ class DirectoryMoves {
   absl::flat_hash_map<Name, Retry> lost_names_;
   // The state of the last check_ancestors that has exceeded its timeout, or null.
   std::shared_ptr<AncestorState> overdue_state_;
+  // The result of the last Kernel::drop_unused_names.
+  bool can_drop_names_ = true;
 };
 
 }  // namespace minitx::mount

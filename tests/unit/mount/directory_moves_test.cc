@@ -24,6 +24,18 @@ TEST_F(DirectoryMovesTest, OnlyTheFirstRequestForAttributesLooksUpTheNewPath) {
   EXPECT_EQ(server_.context.nodes.get_nodes().size(), 1);
 }
 
+TEST_F(DirectoryMovesTest, AMountThatCannotDropNamesProbesTheNewParentOnce) {
+  const FuseNodeId outer_id = get_node_id("outer");
+  const Name parent_name = {outer_id, "parent"};
+  const Reply parent = run_call(server_.lookups, &LookupService::look_up, parent_name);
+  const Name name = {std::get<EntryReply>(parent).node_id, "moved"};
+  kernel_.has_inode_lock = true;
+  kernel_.is_privileged = false;
+  for (int count = 0; count < 3; ++count) run_call(server_.lookups, &LookupService::look_up, name);
+  EXPECT_EQ(kernel_.probe_count, 1);
+  EXPECT_THAT(kernel_.take_event_names(), ElementsAre("drop_unused", "drop_unused", "drop_unused"));
+}
+
 TEST_F(DirectoryMovesTest, ANewParentWithTheOldParentsNumberIsFoundAtTheRepetition) {
   ASSERT_EQ(get_error_number(get_attributes(node_id_)), 0);
   const FuseNodeId parent_id = server_.context.nodes.get_node(node_id_)->name.parent_id;

@@ -66,6 +66,7 @@ class FakeKernel final : public Kernel {
   Task<> deny_write_leases(FuseNodeId /*node_id*/) override { co_return kDone; }
   void allow_write_leases(FuseNodeId /*node_id*/) override {}
   Task<bool> is_directory_unlocked(NodeLocation /*location*/) override {
+    ++probe_count;
     co_return !has_inode_lock;
   }
   Task<PathState> look_up_path(NodeLocation location) override {
@@ -97,6 +98,7 @@ class FakeKernel final : public Kernel {
   std::map<FuseNodeId, fs::Attributes> inodes;
   std::vector<Event> events;
   std::vector<std::string> dropped_names;
+  uint32_t probe_count = 0;
   Duration raise_delay = {};
   Duration fetch_delay = {};
   PathState path_state = PathState::kFound;
