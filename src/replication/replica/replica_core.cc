@@ -149,11 +149,12 @@ void ReplicaCore::continue_exit() {
   if (copy_.is_busy() && follower_.is_voter()) return;
   if (copy_.is_loaded()) {
     copy_.flush_log();
+    // Memory may hold the only intact copy of what is damaged or being repaired. A full disk
+    // must not hide that, so this precedes the wait for the sync.
+    if (!copy_.get_storage().verify_files(is_sole_replica(config_, node_id_))) return;
     if (copy_.get_log().get_synced_lsn() < copy_.get_log().get_last_lsn()) return;
     // The directory of a stopped replica shares no file with another.
     if (copy_.get_storage().get_journal_link().is_changing()) return;
-    // Memory may hold the only intact copy of what is damaged or being repaired.
-    if (!copy_.get_storage().verify_files(is_sole_replica(config_, node_id_))) return;
     if (copy_.get_storage().is_repairing() && !copy_.is_damaged()) {
       return copy_.get_storage().expedite_repair();
     }

@@ -536,6 +536,23 @@ TEST_F(DamageTest, SlowReadOfTheLogSkipsNoVerificationOfTheExtents) {
   expect_intact_directory(machine);
 }
 
+TEST_F(DamageTest, UnsyncedUpdateOnAFullDiskSkipsNoVerification) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  machine.disk.set_full(true);
+  const Minitransaction update = Minitransaction().write(0, 64, Bytes(kNodeBytes - 64, 'x'));
+  ASSERT_FALSE(execute(update, {.timeout = 1s}).committed);
+  ASSERT_LT(machine.get_status().synced_lsn, machine.get_status().last_lsn);
+  damage_files(machine, "log-");
+  bool has_stopped = false;
+  machine.replica->stop([&] { has_stopped = true; });
+  world_.run_for(3 * replica_options_.stop_timeout);
+  ASSERT_FALSE(has_stopped);
+  machine.disk.set_full(false);
+  wait_until([&] { return has_stopped; });
+  expect_intact_directory(machine);
+}
+
 TEST_F(DamageTest, SoleReplicaDoesNotExitWhileAFullDiskBlocksItsRepair) {
   start_loaded_cluster(1);
   TestMachine& machine = get_replica(0);
