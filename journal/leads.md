@@ -90,3 +90,13 @@ An independent model-run test of the operator's tools saw these on real processe
 - `replace --data-directory` with a trailing slash puts the logs inside that directory.
 - `release --to` accepts the proxy's port.
 - Purging the package leaves `__pycache__`.
+
+Tests of the latest fixes left these from reading the code. They are undecided.
+
+- With two reverted hosts, the order in which the replicas register might prove a replaced manager current.
+- A replacement that restarts during its catch-up, beside an absent replica, might wait.
+- A hung read during the verification of a stop blocks the event loop, so its timeout and a second signal might not act.
+- An error while sealing or reading a journal's mirror might fail a recovery whose link is intact.
+- The identifier of [OP9](bugs/OP9.md) might refuse a backup of 0.2.1 whose nodes have different failure logs.
+- `down` does not learn a server's exit code, and so might hide a failed stop.
+- An `exec` during an outage might leave `ENOLCK` on the locks that survive it.

@@ -10,8 +10,9 @@
 A close within a callback of a client without a background thread cannot run the loop, so the call that runs the callback waits instead.
 
 **Second fix (LW1).** An independent model-run test on a link of 2 Mbit/s found that the close gave up while the socket was still sending. A reply now counts as progress too.
-If one request takes a link over a second, the close can still give up, and its locks then stay as after a crash.
+
+**Still open (RW5).** If one request takes a link several seconds, or the node stalls, the close still gives up, and its locks stay as after a crash. `SIOCOUTQ` would show the progress of a direct connection; that is not built.
 
 **Cost.** Such a close takes a round trip more, and 1 to 2 s if one of those nodes is silent.
 
-**Test.** `test_close_with_unsent_output_keeps_no_lock`.
+**Tests.** `test_close_with_unsent_output_keeps_no_lock`, and `test_close_beside_a_stalled_node_keeps_no_lock`, an expected failure. The second fix was checked only with the finder's script.

@@ -61,6 +61,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [BX5](BX5.md) | a client that closed during a read of a paused node left its locks on healthy nodes |
 | [KZ6](KZ6.md) | a client that closed with unsent output left its locks on healthy nodes |
 | [LW1](KZ6.md) | a closing client gave up on a slow link |
+| [RW5](KZ6.md) | a closing client gives up on a very slow link (*open*) |
 | [CY3](CY3.md) | a client that was cut off from one node could not read durable bytes of another |
 | [KB30-idle](KB30-idle.md) | a new update of an idle client without a background thread stayed unknown for good |
 | [CZ3](CZ3.md) | after a reused ballot, a client called an update durable that no disk had ever had |
@@ -656,6 +657,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [MZ9, MZ10](MZ9-MZ10.md) | a write undid the size of a racing truncation (*open* for two truncations), and a lease delayed its mount's stop |
 | [MZ11](MZ11.md) | an expired mount gives old bytes through mappings and `sendfile` (*open*) |
 | [KW1, KW2, KW6](KW1-KW2-KW6.md) | after a failed `stat`, SQLite skipped a journal in a second thread, or removed it |
+| [MW4](MW4.md) | SQLite tears a transaction whose journals are on two mounts (*open*) |
 | [FW1](FW1.md) | `mkdir` of a moved directory's name gave `ESTALE` beside other updates (*open* for a directory in use) |
 | [FW2](FW2.md) | `setxattr` after another mount's `chmod` stalled, and the open file could not be reopened |
 | [FW3](FW3.md) | a close of an external file succeeded while an expiry was freeing that file |

@@ -5,6 +5,7 @@ import os
 import subprocess
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import BUILD_DIRECTORY, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from mounts import pause_process, requires_fuse
@@ -89,6 +90,25 @@ def test_close_with_unsent_output_keeps_no_lock(start_cluster, name):
         items = [f"write 0 {index * 200_000} y" for index in range(1, 201)]
         result = cluster.run("exec", *items, "--timeout", "4s", check=False)
     assert result.returncode == 0, result.stderr
+
+
+def test_close_beside_a_stalled_node_keeps_no_lock(start_cluster):
+    """Like a very slow link, node 0 shows no progress during the close."""
+    cluster = start_cluster(2, 1)
+    pids = [cluster.get_primary(node_id)["pid"] for node_id in range(2)]
+
+    def pause_node():
+        stack.enter_context(pause_process(pids[1]))
+        close_stack.enter_context(pause_process(pids[0]))
+
+    with contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as close_stack:
+            run_scenario(cluster, "ClosingClientTest.ClosesDuringLargeUpdatesOfAPausedNode",
+                         pause_node)
+        items = [f"write 0 {index * 200_000} y" for index in range(1, 201)]
+        results = [cluster.run("exec", *items, "--timeout", "4s", check=False) for _ in range(2)]
+    with expect_known_bug("RW5", is_race=True):
+        assert results[-1].returncode == 0, results[-1].stderr
 
 
 @pytest.mark.parametrize("name", ["UpdateAfterARestartAndTheExpiryCommits",

@@ -9,6 +9,7 @@ import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
     assert_io_error, make_directory_on_node, mount_file_system, open_descriptor, pause_process,
@@ -77,6 +78,24 @@ def test_a_failed_lookup_of_a_super_journal_destroys_no_journal(cluster, root):
         executor.submit((root / "other").write_bytes, b"data").result()
         fcntl.lockf(database, fcntl.LOCK_UN)
         journal_path.unlink()
+
+
+def test_a_failed_lookup_on_another_mount_destroys_no_journal(cluster, root, tmp_path):
+    """A journal names its super-journal by the absolute path on the mount of its writer."""
+    make_directory_on_node(root / "directory", 1)
+    (root / "database").touch()
+    (root / "super-journal").write_bytes(b"names")
+    other_root = tmp_path / "other"
+    with (
+        mount_file_system(cluster, other_root, "--timeout", "5s"),
+        open_descriptor(root / "database", os.O_RDWR) as database,
+    ):
+        fcntl.lockf(database, *SHARED_LOCK)
+        fail_lookup(cluster, other_root / "directory")
+        error_number = get_error_number(os.unlink, other_root / "super-journal")
+    assert error_number in (0, errno.ENOLCK)
+    with expect_known_bug("MW4"):
+        assert error_number == errno.ENOLCK
 
 
 @pytest.mark.parametrize("options", [[], ["--cache-timeout", "1000s"]], ids=["default", "cache"])

@@ -28,7 +28,9 @@ class CountedSocket final : public Connection {
 
 class ProofRelayTest : public testing::Test, private ManagerLink::Observer {
  protected:
-  void send_registration(MessageChannel& /*channel*/, std::optional<size_t> /*index*/) override {}
+  void send_registration(MessageChannel& channel, std::optional<size_t> /*index*/) override {
+    channel.send(Hello{});
+  }
   void send_report(MessageChannel& /*channel*/) override {}
   bool is_manager_list_outdated(const std::vector<std::string>& /*addresses*/) const override {
     return false;
@@ -57,6 +59,22 @@ TEST_F(ProofRelayTest, EvictsOnlyParallelConnectionsAlsoDuringAnUnansweredPoll) 
   EXPECT_FALSE(relay_.evict_client());
   EXPECT_EQ(sole_count_, 1);
   EXPECT_EQ(parallel_count_, 0);
+}
+
+TEST_F(ProofRelayTest, EvictsNoConnectionWhileTheReplicaReachesTheLeader) {
+  SimulatedProcess leader(world_, "manager");
+  MessageChannel channel([](ByteView /*message*/) { return true; }, [] {});
+  const auto listener = leader.listen("manager:1", [&](std::unique_ptr<Connection> connection) {
+    channel.adopt(std::move(connection));
+    channel.send(CurrentBallot{});
+  });
+  manager_.start();
+  world_.run_for(50ms);
+  ASSERT_TRUE(manager_.is_registered());
+  relay_.accept_connection(std::make_unique<CountedSocket>(parallel_count_),
+                           {.sender_id = kParallelWitnessId});
+  EXPECT_FALSE(relay_.evict_client());
+  EXPECT_EQ(parallel_count_, 1);
 }
 
 }  // namespace
