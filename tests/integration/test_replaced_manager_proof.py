@@ -6,6 +6,7 @@ import signal
 import tomllib
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import run_minitx, wait_until
 from loopback_hosts import reserve_hosts
 from salvaged_clusters import list_data_directories
@@ -105,6 +106,48 @@ def test_reverted_copy_of_an_idle_node_proves_no_manager_current(allocate_cluste
     assert cluster.run("read", 0, 0, 3, "--raw", check=False).stdout != "old"
     cluster.stop("--kill")
     assert not cluster.run_json("salvage", "--dry-run")["is_lossless"]
+
+
+def test_stop_of_a_reverted_host_proves_no_manager_current(allocate_cluster, hosts):
+    cluster = make_cluster_stale(allocate_cluster(), hosts, has_idle_node=True)
+    start_servers(cluster)
+    wait_until(lambda: len(cluster.get_replicas(1, "follower")) == 2, "the restart of node 1")
+    wait_until(lambda: all(replica["persisted_lsn"] for replica in cluster.get_replicas(1)),
+               "the refill of node 1")
+    cluster.run("down", "--host", hosts[1], "--kill")
+    cluster.run("resume", "--without", ",".join(hosts[1:]), "--disks-destroyed",
+                "--timeout", "20s", check=False)
+    result = cluster.run("read", 0, 0, 3, "--raw", check=False)
+    with expect_known_bug("RW1"):
+        assert result.stdout != "old"
+
+
+def test_running_primary_is_a_complete_survivor_beside_a_reverted_follower(allocate_cluster, hosts):
+    cluster = allocate_cluster()
+    run_minitx("init", "--dir", cluster.directory, "--data-root", cluster.directory / "data",
+               "--nodes", 3, "--hosts", ",".join(hosts), "--manager-hosts", hosts[0])
+    cluster.add_settings('primary_timeout = "3s"')
+    cluster.start("--format")
+    cluster.wait_until_healthy()
+    cluster.run("write", 0, 0, "old", "--timeout", "60s")
+    wait_until(lambda: are_nodes_synced(cluster), "the syncs of the update")
+    assert cluster.get_primary(0)["address"].startswith(f"{hosts[0]}:")
+    replicas = tomllib.loads(cluster.cluster_file.read_text())["nodes"][0]["replicas"]
+    directory = cluster.directory / replicas[1]["data_directory"]
+    snapshot = shutil.copytree(directory, f"{directory}.snapshot")
+    cluster.run("down", "--host", hosts[2], "--node", 0, "--kill")
+    cluster.run("write", 0, 0, "new", "--timeout", "60s")
+    wait_until(lambda: cluster.get_replicas(0)[2]["excluded"], "the exclusion of replica 2")
+    cluster.run("down", "--host", hosts[1], "--node", 0, "--kill")
+    shutil.rmtree(directory)
+    os.rename(snapshot, directory)
+    cluster.run("up", "--host", hosts[1], "--node", 0, "--timeout", "1s", check=False)
+    wait_until(lambda: cluster.get_replicas(0)[1]["role"] != "down", "the start of replica 1")
+    cluster.run("resume", "--without", ",".join(replica["address"] for replica in replicas[1:]),
+                "--disks-destroyed", "--timeout", "8s", check=False)
+    result = cluster.run("write", 0, 0, "end", "--timeout", "5s", check=False)
+    with expect_known_bug("RW2"):
+        assert result.returncode == 0
 
 
 @pytest.mark.parametrize("adds_node", [False, True])

@@ -116,12 +116,17 @@ bool ReplicaDirectory::has_node_with_voters_since(uint64_t round) const {
   });
 }
 
-// A move adds no record to a log, so the copy of an idle node passes although it has lost one. That
-// node then restarts, and refills its lost copies from those that lack the move.
-bool ReplicaDirectory::has_node_with_half_of_copies() const {
+AddressSet ReplicaDirectory::get_reverted_hosts() const {
   AddressSet reverted_hosts;
   for (const NodeSupervisor& supervisor : supervisors_)
     supervisor.add_reverted_hosts(reverted_hosts);
+  return reverted_hosts;
+}
+
+// A move adds no record to a log, so the copy of an idle node passes although it has lost one. That
+// node then restarts, and refills its lost copies from those that lack the move.
+bool ReplicaDirectory::has_node_with_half_of_copies() const {
+  const AddressSet reverted_hosts = get_reverted_hosts();
   return std::ranges::any_of(supervisors_, [&](const NodeSupervisor& supervisor) {
     return supervisor.has_half_of_copies() && !supervisor.has_replica_on_hosts(reverted_hosts);
   });
@@ -131,6 +136,13 @@ Status ReplicaDirectory::check_managers_unreplaced() const {
   if (witnesses_.uses_etcd() || keeper_.get_state().failure_log.get_epoch() == 0 ||
       has_node_with_half_of_copies()) {
     return {};
+  }
+  if (std::ranges::any_of(supervisors_, &NodeSupervisor::has_half_of_copies)) {
+    return make_error(StatusCode::kUnavailable,
+                      "each node with half of its copies has a replica on the host of a reverted "
+                      "copy, so the managers may have been replaced; wait until that copy has "
+                      "caught up, or return its current disk: reverted_hosts={}",
+                      fmt::join(get_reverted_hosts(), ","));
   }
   return make_error(StatusCode::kUnavailable,
                     "no node has half of its copies, so the managers may have been replaced; "

@@ -98,6 +98,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void handle_node_confirmation() override;
   uint64_t get_round() const override { return round_; }
   bool has_node_with_voters_since(uint64_t round) const override;
+  AddressSet get_reverted_hosts() const;
   bool has_node_with_half_of_copies() const override;
   void announce_round() override;
   void issue_awaited_generation(NodeId node_id, size_t replica_index,

@@ -1,4 +1,6 @@
 // Restarts of a node of three replicas while one has been absent for 10 s.
+#include <gmock/gmock.h>
+
 #include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
@@ -100,6 +102,37 @@ TEST_F(ExclusionTest, StartWithoutADiskNeedsNoReplicaWithAStalledDisk) {
   get_replica(2).disk.set_stalled(true);
   const bool is_committed = commits_after_start_without_disk();
   EXPECT_KNOWN_BUG("QZ2", EXPECT_TRUE(is_committed));
+}
+
+// The manager still has the session of the former process when the empty one registers.
+TEST_F(ExclusionTest, StartWithoutADiskAfterAPowerFailureNeedsNoPausedReplica) {
+  start_cluster(ManagerProof::kSecondNode);
+  increment_counter();
+  get_replica(2).process->pause();
+  get_replica(1).lose_power();
+  const SimulatedDisk::Snapshot current_disk = get_replica(1).disk.take_snapshot();
+  get_replica(1).disk.restore_snapshot({});
+  start_machine(get_replica(1));
+  world_.run_for(10s);
+  restart_on_snapshot(get_replica(1), current_disk);
+  const bool is_committed = execute(Minitransaction().add(0, 0, 1), {.timeout = 20s}).committed;
+  EXPECT_KNOWN_BUG("RW4", EXPECT_TRUE(is_committed));
+}
+
+TEST_F(ExclusionTest, NodeIsAddedBesideARevertedFollowerThatCannotCatchUp) {
+  start_cluster(3);
+  increment_counter();
+  wait_until_synced(1);
+  const SimulatedDisk::Snapshot old_disk = get_replica(1).disk.take_snapshot();
+  increment_counter();
+  world_.run_for(3s);
+  world_.get_network().partition_hosts(get_replica(0).address, get_replica(1).address);
+  restart_on_snapshot(get_replica(1), old_disk);
+  world_.run_for(3s);
+  increment_counter();
+  const Status status = execute_request(AddNodes{1, {{kNodeBytes, {{"added:1"}}}}});
+  EXPECT_THAT(status.message(), testing::HasSubstr("reverted_hosts="));
+  EXPECT_KNOWN_BUG("RW3", EXPECT_TRUE(status.ok()));
 }
 
 // A revert of the managers and of one replica would look the same.
