@@ -100,3 +100,4 @@ Tests of the latest fixes left these from reading the code. They are undecided.
 - The identifier of [OP9](bugs/OP9.md) might refuse a backup of 0.2.1 whose nodes have different failure logs.
 - `down` does not learn a server's exit code, and so might hide a failed stop.
 - An `exec` during an outage might leave `ENOLCK` on the locks that survive it.
+- `MissedMarkerTest.SoleReplicaGetsItFromAnotherNode` misses its 900 ms with about 1% of the seeds, before and after the latest fixes. The cause is not diagnosed.
