@@ -189,6 +189,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [TW1](TW1.md) | a slow read of the log ended a stop before its verification |
 | [TW2](TW2.md) | a proxy that stops before its followers leaves its journals (*open*) |
 | [TW3](TW3.md) | a sole replica on a full disk exited without verifying its files |
+| [TW4](TW4.md) | a killed export left a partial node that counted as finished |
 | [SW3](SW3.md) | an import wrote to `log.tail` before its manifest had committed |
 | [SW4](SW4.md) | a transient read error gave two log segments one sequence |
 | [SW5](SW5.md) | one unreadable block of `log.confirmation` can make a sole replica refuse its intact log (*open*) |

@@ -8,4 +8,4 @@
 
 **Design, not built.** The follower that removes the last link removes both files, if no proxy holds a lock on the mirror.
 
-**Test.** None yet.
+**Test.** `test_proxy_that_stops_before_its_followers_leaves_no_journal` expects the failure.

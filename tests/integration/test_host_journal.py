@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from counter_load import CounterLoad
+from known_bugs import expect_known_bug
 from local_cluster import is_process_running, kill_process, run_minitx, run_program, wait_until
 from loopback_hosts import reserve_hosts
 from salvaged_clusters import salvage_cluster
@@ -216,6 +217,16 @@ def test_mirror_stays_as_long_as_a_directory_links_its_file(cluster):
     cluster.stop()
     path, mirror_path = sorted(cluster.directory.glob("host.journal-*"))
     assert path.samefile(link) and mirror_path.name == f"{path.name}.mirror"
+
+
+def test_proxy_that_stops_before_its_followers_leaves_no_journal(cluster):
+    proxy_pid = cluster.find_proxy_pid()
+    os.kill(proxy_pid, signal.SIGTERM)
+    wait_until(lambda: not is_process_running(proxy_pid), "the proxy's exit")
+    cluster.stop()
+    assert not list(cluster.directory.glob("*/host.journal*"))
+    with expect_known_bug("TW2"):
+        assert not list(cluster.directory.glob("host.journal-*"))
 
 
 def test_old_copy_of_an_idle_follower_overwrites_no_journal(cluster, tmp_path):

@@ -1,5 +1,6 @@
 """`minitx salvage` must keep the durable bytes that the surviving disks hold."""
 
+import itertools
 import os
 import shutil
 import signal
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import minitx
 import pytest
 from known_bugs import expect_known_bug
-from local_cluster import run_minitx, wait_until
+from local_cluster import MINITX, run_minitx, wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 from salvaged_clusters import salvage_cluster, start_from_backup
 from test_salvage import CHUNK_BYTES, damage_stored_text, read_bytes, write_checkpointed_data
@@ -123,6 +124,35 @@ def test_failed_export_keeps_the_finished_node_of_another_plan(allocate_cluster)
     start_from_backup(output_directory, target)
     is_intact = read_bytes(target, 0, 0, len(data)) == data
     assert is_intact
+
+
+def test_killed_replacement_of_an_export_leaves_no_partial_node_as_finished(allocate_cluster):
+    hosts = reserve_hosts()
+    cluster = start_on_hosts(allocate_cluster(), hosts)
+    write_checkpointed_data(cluster)
+    cluster.stop()
+    summary_path, output_directory = cluster.directory / "summary", cluster.directory / "salvaged"
+    cluster.run("salvage", "summarize", "--output", summary_path)
+    first_path, second_path = cluster.directory / "first", cluster.directory / "second"
+    report = cluster.run_json("salvage", "plan", summary_path, "--output", first_path)
+    cluster.run("salvage", "plan", summary_path, "--output", second_path, "--without",
+                report["nodes"][0]["source"].split(":")[0])
+    export_arguments = ["salvage", "export", "--output", output_directory, "--plan"]
+    cluster.run(*export_arguments, first_path)
+
+    for unlink_count in itertools.count(1):
+        (output_directory / "backup.json").unlink()
+        shutil.rmtree(output_directory / "node-0" / "staging", ignore_errors=True)
+        exit_code = subprocess.run(
+            ["strace", "--follow-forks", "--output", os.devnull, "--trace=/^unlink",
+             f"--inject=/^unlink:signal=KILL:when={unlink_count}", MINITX, *export_arguments,
+             second_path, "--cluster", cluster.cluster_file]).returncode
+        if exit_code == 0:
+            break
+        assert exit_code == -signal.SIGKILL
+        cluster.run(*export_arguments, first_path)
+        assert "intact" in run_minitx("inspect", output_directory / "node-0").stdout
+    assert unlink_count > len(list((output_directory / "node-0").iterdir()))
 
 
 def test_intact_copy_without_direct_io_is_not_called_damaged(single_node, tmp_path):

@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "runtime/event_loop.h"
+#include "storage/storage.h"
 
 namespace minitx {
 
@@ -42,9 +43,16 @@ Status BlockingWriter::store_mirrored_value(const std::string& name, Bytes paylo
 
 Status BlockingWriter::remove_files() {
   MINITX_ASSIGN_OR_RETURN(const auto names, context_.disk.list_files());
-  for (const std::string& name : names) MINITX_RETURN_IF_ERROR(context_.disk.remove_file(name));
-  queue_.push_directory_sync();
-  return drain_queue();
+  // The metadata marks a directory as complete, so its removal is durable before any other.
+  for (const bool removes_metadata : {true, false}) {
+    for (const std::string& name : names) {
+      if (name.starts_with(kMetadataName) != removes_metadata) continue;
+      MINITX_RETURN_IF_ERROR(context_.disk.remove_file(name));
+    }
+    queue_.push_directory_sync();
+    MINITX_RETURN_IF_ERROR(drain_queue());
+  }
+  return {};
 }
 
 Status BlockingWriter::drain_queue() {
