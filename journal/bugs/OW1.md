@@ -10,4 +10,4 @@
 
 **Cost.** Only SIGKILL ends a repair.
 
-**Test.** `test_down_waits_beyond_its_timeout_for_a_repair_from_memory`, `test_down_does_not_interrupt_a_stop_that_has_begun`.
+**Test.** `test_down_waits_beyond_its_timeout_for_a_repair_from_memory`, `test_down_does_not_interrupt_a_stop_that_has_begun`. Its first version also passed without the fix; it now pauses the other servers, so that the stop outlasts the start of `down`.

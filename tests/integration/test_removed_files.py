@@ -73,13 +73,19 @@ def test_down_waits_beyond_its_timeout_for_a_repair_from_memory(allocate_cluster
 def test_down_does_not_interrupt_a_stop_that_has_begun(start_cluster):
     cluster = start_cluster(node_count=1, replica_count=3)
     cluster.wait_until_healthy()
-    cluster.stop("--node", 0, "--replica", 2)
-    # Without the third replica, the second one waits 10 s for its permission to exit.
-    pid = cluster.get_replicas(0)[1]["pid"]
+    pids = [replica["pid"] for replica in cluster.get_replicas(0)]
+    pid = pids.pop(1)
+    pids += [manager["pid"] for manager in cluster.get_status()["managers"]]
     log_path = cluster.directory / "node-0-1.log"
-    os.kill(pid, signal.SIGTERM)
-    wait_until(lambda: "stopping on signal" in log_path.read_text(), "the start of the stop")
-    cluster.run("down", "--node", 0, "--replica", 1, check=False)
+    with contextlib.ExitStack() as stack:
+        # While all other servers are paused, the replica waits 10 s for its permission to exit.
+        for paused_pid in pids:
+            os.kill(paused_pid, signal.SIGSTOP)
+            stack.callback(os.kill, paused_pid, signal.SIGCONT)
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: "stopping on signal" in log_path.read_text(), "the start of the stop")
+        result = cluster.run("down", "--node", 0, "--replica", 1, check=False)
+    assert "stopped 1 process" in result.stdout
     assert log_path.read_text().count("stopping on signal") == 1
 
 
