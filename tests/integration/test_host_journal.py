@@ -221,8 +221,13 @@ def test_mirror_stays_as_long_as_a_directory_links_its_file(cluster):
 
 def test_proxy_that_stops_before_its_followers_leaves_no_journal(cluster):
     proxy_pid = cluster.find_proxy_pid()
-    os.kill(proxy_pid, signal.SIGTERM)
-    wait_until(lambda: not is_process_running(proxy_pid), "the proxy's exit")
+    with contextlib.ExitStack() as stack:
+        # A running follower may remove its link before the proxy has counted the links.
+        for follower in cluster.get_replicas(0, "follower"):
+            os.kill(follower["pid"], signal.SIGSTOP)
+            stack.callback(os.kill, follower["pid"], signal.SIGCONT)
+        os.kill(proxy_pid, signal.SIGTERM)
+        wait_until(lambda: not is_process_running(proxy_pid), "the proxy's exit")
     cluster.stop()
     assert not list(cluster.directory.glob("*/host.journal*"))
     with expect_known_bug("TW2"):
