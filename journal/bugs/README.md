@@ -269,9 +269,9 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [KZ1](KZ1.md) | a reverted copy proved a replaced manager current |
 | [CW1](CW1.md) | a replaced replica was no witness of a loss |
 | [KW4, KW5](KW4-KW5.md) | an idle or an added node proved a replaced manager current |
-| [RW1](RW1.md) | the manager forgot a reverted host once it was stopped (*open*) |
-| [RW2](RW2.md) | one reverted follower left no node a complete survivor (*open*) |
-| [RW3](RW3.md) | one reverted follower blocked `add-nodes` (*open*) |
+| [RW1](RW1.md) | the manager forgot a reverted host once it was stopped (*partly open*) |
+| [RW2](RW2.md) | one reverted follower left no node a complete survivor |
+| [RW3](RW3.md) | one reverted follower blocked `add-nodes` |
 | [RW4](RW4.md) | an empty start right after a power failure took the vote from the real directory (*open*) |
 | [KZ2](KZ2.md) | a replaced sole manager confirmed its old membership |
 | [OZ5](OZ5.md) | `status --check` passed although no standby manager reached a replica |

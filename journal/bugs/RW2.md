@@ -1,4 +1,4 @@
-# RW2: one reverted follower left no node a complete survivor (open)
+# RW2: one reverted follower left no node a complete survivor
 
 **Found by** an independent model-run test of the fix of [KW4](KW4-KW5.md), of which it is a regression.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `has_node_with_half_of_copies` skips every node with a replica on the reverted host, also one whose voters have run since before the revert.
 
-**Still open.** Such a node could count. It does not suffice that it voted before the reverted copy registered: the idle node of [RW1](RW1.md) can restart first.
+**Fix.** While every node serves, the leading manager marks the voters every 2.5 s. A mark ends with the session. A node with half of its voters marked counts on any host: those processes have not been reverted since.
 
-**Test.** `test_running_primary_is_a_complete_survivor_beside_a_reverted_follower` is an expected failure.
+**Rejected.** Counting a node that voted before the reverted copy registered. The idle node of [RW1](RW1.md) can restart first.
+
+**Limit.** A leader under which some node has never served has no marks, and refuses as [before](KW4-KW5.md).
+
+**Test.** `test_running_primary_is_a_complete_survivor_beside_a_reverted_follower`.

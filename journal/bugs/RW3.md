@@ -1,4 +1,4 @@
-# RW3: one reverted follower blocked `add-nodes` (open)
+# RW3: one reverted follower blocked `add-nodes`
 
 **Found by** an independent model-run test of the fix of [KW4](KW4-KW5.md), of which it is a regression.
 
@@ -6,8 +6,6 @@
 
 **Cause.** That of [RW2](RW2.md), through `check_managers_unreplaced`.
 
-**Fix.** Only of the message, which now names the reverted hosts and says to wait for the copy.
+**Fix.** That of RW2. A remaining refusal names the reverted hosts, and says to wait for the copy or to return its disk.
 
-**Still open.** The refusal itself.
-
-**Test.** `NodeIsAddedBesideARevertedFollowerThatCannotCatchUp` checks the message, and is an expected failure.
+**Test.** `NodeIsAddedBesideARevertedFollowerThatCannotCatchUp`.

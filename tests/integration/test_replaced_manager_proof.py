@@ -1,5 +1,6 @@
 """The state of a replaced manager must not prove that a stale replica is a complete survivor."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -108,17 +109,23 @@ def test_reverted_copy_of_an_idle_node_proves_no_manager_current(allocate_cluste
     assert not cluster.run_json("salvage", "--dry-run")["is_lossless"]
 
 
-def test_stop_of_a_reverted_host_proves_no_manager_current(allocate_cluster, hosts):
+@pytest.mark.parametrize("restarts_manager", [False, True])
+def test_stop_of_a_reverted_host_proves_no_manager_current(
+        allocate_cluster, hosts, restarts_manager):
     cluster = make_cluster_stale(allocate_cluster(), hosts, has_idle_node=True)
     start_servers(cluster)
     wait_until(lambda: len(cluster.get_replicas(1, "follower")) == 2, "the restart of node 1")
     wait_until(lambda: all(replica["persisted_lsn"] for replica in cluster.get_replicas(1)),
                "the refill of node 1")
     cluster.run("down", "--host", hosts[1], "--kill")
+    if restarts_manager:
+        cluster.run("down", "--host", hosts[0], "--kill")
+        cluster.run("up", "--host", hosts[0], "--timeout", "1s", check=False)
+        wait_until(lambda: cluster.get_replicas(1, "primary"), "the second restart of node 1")
     cluster.run("resume", "--without", ",".join(hosts[1:]), "--disks-destroyed",
                 "--timeout", "20s", check=False)
     result = cluster.run("read", 0, 0, 3, "--raw", check=False)
-    with expect_known_bug("RW1"):
+    with expect_known_bug("RW1") if restarts_manager else contextlib.nullcontext():
         assert result.stdout != "old"
 
 
@@ -146,8 +153,7 @@ def test_running_primary_is_a_complete_survivor_beside_a_reverted_follower(alloc
     cluster.run("resume", "--without", ",".join(replica["address"] for replica in replicas[1:]),
                 "--disks-destroyed", "--timeout", "8s", check=False)
     result = cluster.run("write", 0, 0, "end", "--timeout", "5s", check=False)
-    with expect_known_bug("RW2"):
-        assert result.returncode == 0
+    assert result.returncode == 0
 
 
 @pytest.mark.parametrize("adds_node", [False, True])

@@ -81,6 +81,12 @@ class NodeSupervisor {
   // Returns whether the attached replicas whose logs pass intersect every majority. One of them
   // would have stored a move of a manager.
   bool has_half_of_copies() const;
+  // Returns whether a primary serves, and half of the replicas are voters.
+  bool is_serving() const;
+  // Marks the attached voters. Precondition: every node serves.
+  void mark_trusted_voters();
+  // Returns whether the marked voters that are still attached intersect every majority.
+  bool has_half_of_trusted_voters() const;
   bool has_replica_on_hosts(const AddressSet& hosts) const;
   // Adds the host of each attached replica whose log shows a revert.
   void add_reverted_hosts(AddressSet& hosts) const;
@@ -134,6 +140,9 @@ class NodeSupervisor {
     // It was fenced for an election that has promoted a replica.
     bool has_voted = false;
     bool is_confirmed = false;
+    // This process was a voter while every node served, so no revert has taken a later move from
+    // it.
+    bool is_trusted_voter = false;
 
     bool awaits_confirmation() const { return report.awaits_confirmation && !is_confirmed; }
     bool awaits_generation() const { return channel != nullptr && generation.process == 0; }

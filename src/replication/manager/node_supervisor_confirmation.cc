@@ -141,6 +141,23 @@ bool NodeSupervisor::has_replica_on_hosts(const AddressSet& hosts) const {
          });
 }
 
+bool NodeSupervisor::is_serving() const {
+  return has_voters_since(0) && std::ranges::any_of(replicas_, [](const ReplicaView& view) {
+           return view.report.status.is_serving && !view.is_unresponsive;
+         });
+}
+
+void NodeSupervisor::mark_trusted_voters() {
+  for (ReplicaView& view : replicas_) view.is_trusted_voter |= is_voter(view.report.status);
+}
+
+bool NodeSupervisor::has_half_of_trusted_voters() const {
+  const size_t voter_count = std::ranges::count_if(replicas_, [](const ReplicaView& view) {
+    return view.is_trusted_voter && is_voter(view.report.status);
+  });
+  return intersects_every_majority(voter_count, replicas_.size());
+}
+
 bool NodeSupervisor::has_half_of_copies() const {
   size_t copy_count = 0;
   for (size_t index = 0; index < replicas_.size(); ++index) {

@@ -117,7 +117,7 @@ bool ReplicaDirectory::has_node_with_voters_since(uint64_t round) const {
 }
 
 AddressSet ReplicaDirectory::get_reverted_hosts() const {
-  AddressSet reverted_hosts;
+  AddressSet reverted_hosts = detached_reverted_hosts_;
   for (const NodeSupervisor& supervisor : supervisors_)
     supervisor.add_reverted_hosts(reverted_hosts);
   return reverted_hosts;
@@ -128,8 +128,15 @@ AddressSet ReplicaDirectory::get_reverted_hosts() const {
 bool ReplicaDirectory::has_node_with_half_of_copies() const {
   const AddressSet reverted_hosts = get_reverted_hosts();
   return std::ranges::any_of(supervisors_, [&](const NodeSupervisor& supervisor) {
-    return supervisor.has_half_of_copies() && !supervisor.has_replica_on_hosts(reverted_hosts);
+    return supervisor.has_half_of_copies() && (supervisor.has_half_of_trusted_voters() ||
+                                               !supervisor.has_replica_on_hosts(reverted_hosts));
   });
+}
+
+void ReplicaDirectory::update_trusted_voters() {
+  if (!std::ranges::all_of(supervisors_, &NodeSupervisor::is_serving)) return;
+  detached_reverted_hosts_.clear();
+  for (NodeSupervisor& supervisor : supervisors_) supervisor.mark_trusted_voters();
 }
 
 Status ReplicaDirectory::check_managers_unreplaced() const {
@@ -607,6 +614,7 @@ void ReplicaDirectory::close_session(SessionId id) {
   sessions_.erase(id);
   if (replica_index) {
     attached_sessions_.erase({node_id, *replica_index});
+    supervisors_[node_id].add_reverted_hosts(detached_reverted_hosts_);
     supervisors_[node_id].detach_replica(*replica_index, is_member);
   }
   remove_from_poll(id);
@@ -620,6 +628,7 @@ void ReplicaDirectory::close_silent_sessions() {
     }
   }
   for (const SessionId id : silent_ids) close_session(id);
+  update_trusted_voters();
   sweep_timer_.start_after(options_.replica_timeout / 2, [this] { close_silent_sessions(); });
 }
 

@@ -1,6 +1,4 @@
 // Restarts of a node of three replicas while one has been absent for 10 s.
-#include <gmock/gmock.h>
-
 #include "unit/known_bugs.h"
 #include "unit/replica/recovery_cluster.h"
 #include "unit/safety_rules.h"
@@ -131,8 +129,7 @@ TEST_F(ExclusionTest, NodeIsAddedBesideARevertedFollowerThatCannotCatchUp) {
   world_.run_for(3s);
   increment_counter();
   const Status status = execute_request(AddNodes{1, {{kNodeBytes, {{"added:1"}}}}});
-  EXPECT_THAT(status.message(), testing::HasSubstr("reverted_hosts="));
-  EXPECT_KNOWN_BUG("RW3", EXPECT_TRUE(status.ok()));
+  EXPECT_EQ(status.message(), "");
 }
 
 // A revert of the managers and of one replica would look the same.
