@@ -27,22 +27,22 @@ bool adopt_generations(NodeId node_id, const Report& report, StateKeeper& keeper
   return true;
 }
 
-Admission choose_admission(Generation latest, const Report& report, bool is_attached,
-                           Lsn watermark_lsn) {
+ReplicaAdmission choose_admission(Generation latest, const Report& report, bool is_attached,
+                                  Lsn watermark_lsn) {
   // A process may have registered on several connections before it got its generation.
   const bool is_early_report =
       report.generation.process == 0 &&
       (latest.process & kGenerationRandomMask) == report.process_id % kGenerationRandomMask;
   if (latest.process != 0 && (report.generation == latest || is_early_report ||
                               !is_rule_enabled(SafetyRule::kReplicaGenerations))) {
-    return Admission::kLatestProcess;
+    return ReplicaAdmission::kLatestProcess;
   }
   const bool has_restarted = report.awaits_confirmation && !is_voter(report.status);
   if (report.generation.process != 0 && (is_attached || !has_restarted)) {
-    return Admission::kSuperseded;
+    return ReplicaAdmission::kSuperseded;
   }
-  return has_latest_directory(report, latest, watermark_lsn) ? Admission::kNewProcess
-                                                             : Admission::kNewDirectory;
+  return has_latest_directory(report, latest, watermark_lsn) ? ReplicaAdmission::kNewProcess
+                                                             : ReplicaAdmission::kNewDirectory;
 }
 
 Generation issue_generation(NodeId node_id, size_t replica_index, const Report& report,

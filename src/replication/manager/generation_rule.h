@@ -7,12 +7,12 @@
 namespace minitx {
 
 // How a process that registers relates to the latest generation of its address.
-enum class Admission : uint8_t { kSuperseded, kLatestProcess, kNewProcess, kNewDirectory };
+enum class ReplicaAdmission : uint8_t { kSuperseded, kLatestProcess, kNewProcess, kNewDirectory };
 
 // `is_attached`: some process with that address is attached. A log below `watermark_lsn` may be
 // a copy whose source still runs, so it counts as another directory.
-Admission choose_admission(Generation latest, const Report& report, bool is_attached,
-                           Lsn watermark_lsn);
+ReplicaAdmission choose_admission(Generation latest, const Report& report, bool is_attached,
+                                  Lsn watermark_lsn);
 
 // Precondition of the other functions: keeper.get_state() has the node.
 

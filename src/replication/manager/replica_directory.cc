@@ -459,24 +459,24 @@ void ReplicaDirectory::assign_generation(SessionId id, size_t replica_index) {
   close_superseded_sessions(id, report);
   const Generation latest = get_generation(node_id, replica_index, keeper_);
   const bool has_rival = is_attached(node_id, replica_index);
-  const Admission admission =
+  const ReplicaAdmission admission =
       choose_admission(latest, report, has_rival,
                        supervisor != nullptr ? detector_.get_watermark(node_id, replica_index) : 0);
-  if (is_unknown_voter || admission == Admission::kSuperseded) return;
+  if (is_unknown_voter || admission == ReplicaAdmission::kSuperseded) return;
   const bool displaces_process =
       has_rival && !sessions_.at(attached_sessions_.at({node_id, replica_index})).awaits_generation;
   // A paused replica stays attached for seconds. Only the attachment starts a round, which it
   // misses.
   const uint64_t required_round = displaces_process ? 0 : round_ + 1;
-  if (admission == Admission::kLatestProcess) {
+  if (admission == ReplicaAdmission::kLatestProcess) {
     session.generation = latest;
-  } else if (admission == Admission::kNewDirectory && supervisor != nullptr &&
+  } else if (admission == ReplicaAdmission::kNewDirectory && supervisor != nullptr &&
              !supervisor->may_supersede_directory(replica_index, session.registration->address,
                                                   required_round)) {
     session.awaits_generation = !displaces_process;
   } else {
     session.generation = issue_generation(node_id, replica_index, report,
-                                          admission == Admission::kNewDirectory, keeper_);
+                                          admission == ReplicaAdmission::kNewDirectory, keeper_);
   }
 }
 
