@@ -101,3 +101,5 @@ Tests of the latest fixes left these from reading the code. They are undecided.
 - `down` does not learn a server's exit code, and so might hide a failed stop.
 - An `exec` during an outage might leave `ENOLCK` on the locks that survive it.
 - `MissedMarkerTest.SoleReplicaGetsItFromAnotherNode` misses its 900 ms with about 1% of the seeds, before and after the latest fixes. The cause is not diagnosed.
+- In about 1 of 12,000 seeds of the simulator, too few servers approve a move of a manager within 60 s: 3003640, 3006225, 3036995, 3039386 and 3053148 on 23230f20. 7c7b5ff7 has the same rate.
+- A replaced replica was still running at the end of one recorded history with two replicas and a sole manager that was emptied 13 times.
