@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(minitx VERSION 0.5.0 LANGUAGES C CXX
+project(minitx VERSION 0.6.0 LANGUAGES C CXX
   DESCRIPTION "Distributed memory store with minitransactions")
 
 set(CMAKE_CXX_STANDARD 20)

@@ -22,7 +22,7 @@ OverdueCallback = ctypes.CFUNCTYPE(None, c_void_p, c_uint64)
 # MINITX_MIN_INDIRECT_LENGTH: requests and replies hold the address of data that is this long.
 MIN_INDIRECT_LENGTH = 32768
 
-_SONAME = "libminitx.so.0.5"
+_SONAME = "libminitx.so.0.6"
 _OUTPUT = c_void_p
 # The result type, then the parameter types.
 _SIGNATURES: dict[str, tuple[Any, ...]] = {
