@@ -19,14 +19,14 @@ the mount opens the file itself, until the last writer's release. After a create
 | Close it at each `FUSE_FLUSH` | Not built. The close of a duplicate would allow a lease. |
 | Also for readers | Not built. A listener of fanotify opens the file for each event, which would cause the next event without end. |
 | Keep it as a mapping | **A regression, MW1,** which an independent model-run test found before the release: `fuser -k FILE` killed the mount. |
-| **Open it in a detached clone of the mount, and keep it in an unread message of a socket** | It needs `CAP_SYS_ADMIN` and `CAP_DAC_READ_SEARCH`. |
+| Keep it in an unread message of a socket | **A regression, [UW3](UW3.md).** |
+| **Open it in a detached clone of the mount, and register it with an io_uring** | It needs `CAP_SYS_ADMIN` and `CAP_DAC_READ_SEARCH`. |
 
-**What remains.** A mount without those capabilities, a covered one, and one with more files open for writing than 16,384 or a quarter of its `ulimit -Hn` still grant write leases. So does a read-only descriptor, whose holder misses only the notification, because it has nothing to write back.
+**What remains.** A mount without those capabilities or io_uring, and a covered one, still grant write leases. So does a read-only descriptor, whose holder misses only the notification, because it has nothing to write back.
 A mount that may not read and write the file breaks no lease.
 
 **Cost.** One helper thread for each notice and for each first open for writing, whose opens `inotify` reports. At a load average of 100, such an open and its close took 5.7 to 6.5 ms against 3.0 to 3.8 ms, and a create 5.1 to 5.5 ms against 2.6 to 3.2 ms (medians of three alternating runs).
-Each file takes a descriptor, and the helper copies the table of descriptors: with 3,000 such files, a create took 21 ms against 4.7 ms with few.
 A listener for the permission events of the whole file system that opens files for writing delays each such open by 2 s. After an `umount`, the mount's process exits up to 0.2 s later.
 
-**Tests.** `test_a_write_of_another_mount_breaks_a_lease`, `test_a_holder_that_renews_its_lease_at_once_starves_no_write`, `test_a_writer_gets_no_write_lease`, `test_proc_shows_no_use_of_a_written_file_by_the_mount`, `test_an_umount_follows_the_close_of_a_writer_at_once`,
+**Tests.** `test_a_write_of_another_mount_breaks_a_lease`, `test_a_holder_that_renews_its_lease_at_once_starves_no_write`, `test_a_writer_gets_no_write_lease`, `test_each_of_many_writers_gets_no_write_lease`, `test_proc_shows_no_use_of_a_written_file_by_the_mount`, `test_an_umount_follows_the_close_of_a_writer_at_once`,
 and `test_a_reader_of_another_mount_breaks_a_write_lease`, an expected failure.

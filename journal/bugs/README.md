@@ -275,7 +275,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [RW4](RW4.md) | an empty start right after a power failure took the vote from the real directory (*open*) |
 | [UW1](UW1.md) | a replacement hides a reverted host (*open*) |
 | [UW2](UW2.md) | a stop on a stalled disk skips the verification (*open*) |
-| [UW3](UW3.md) | a mount's guards block the passing of descriptors (*open*) |
+| [UW3](UW3.md) | a mount's guards block the passing of descriptors |
 | [KZ2](KZ2.md) | a replaced sole manager confirmed its old membership |
 | [OZ5](OZ5.md) | `status --check` passed although no standby manager reached a replica |
 | [RZ1](RZ1.md) | a node waited after its new primary had lost the manager link |

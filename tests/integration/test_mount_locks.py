@@ -8,6 +8,8 @@ import select
 import signal
 import socket
 import struct
+import subprocess
+import sys
 import time
 import types
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -481,6 +483,36 @@ def test_a_writer_gets_no_write_lease(file_paths, name):
         os.close(os.dup(descriptor))
         with pytest.raises(BlockingIOError):
             fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+
+
+def test_each_of_many_writers_gets_no_write_lease(single_node, tmp_path):
+    """There are more of them than the mount may have descriptors."""
+    root = tmp_path / "mount"
+    with (
+        mount_file_system(single_node, root, prefix=["prlimit", "--nofile=128"]),
+        contextlib.ExitStack() as stack,
+    ):
+        files = [stack.enter_context(open(root / str(index), "wb")) for index in range(200)]
+        for file in files:
+            with pytest.raises(BlockingIOError):
+                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+
+
+def test_open_writers_leave_the_user_of_the_mount_able_to_pass_descriptors(single_node, tmp_path):
+    """Linux counts descriptors in flight per real user id, against the limit of each sender."""
+    user_id = 65000 - os.getpid() % 1000
+    root = tmp_path / "mount"
+    script = "import socket; pair = socket.socketpair(); socket.send_fds(pair[0], [b'x'], [0])"
+    prefix = ["setpriv", f"--ruid={user_id}"]
+    with (
+        mount_file_system(single_node, root, "--allow-other", prefix=prefix),
+        contextlib.ExitStack() as stack,
+    ):
+        files = [stack.enter_context(open(root / str(index), "wb")) for index in range(50)]
+        with pytest.raises(BlockingIOError):
+            fcntl.fcntl(files[-1], fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        subprocess.run(["prlimit", "--nofile=32", sys.executable, "-c", script], user=user_id,
+                       cwd="/", check=True)
 
 
 def test_proc_shows_no_use_of_a_written_file_by_the_mount(single_node, tmp_path):

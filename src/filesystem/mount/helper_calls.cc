@@ -138,8 +138,8 @@ bool run_on_node(const MountLocation& mount, const NodeLocation& node,
 }
 
 void open_hidden_node(const HiddenFile& root, dev_t device_number, FuseNodeId node_id,
-                      const HiddenFile& file) {
-  run_on_new_thread({root.get_receiver(), file.get_sender()}, [&] {
+                      const RegisteredFile& file) {
+  run_on_new_thread({root.get_receiver(), file.get_ring_descriptor()}, [&] {
     const FileDescriptor directory = root.load_file();
     // Unlike an open of the root directory, fchdir causes no event of inotify.
     if (!refers_to_node(directory, device_number, kRootNodeId) || unshare(CLONE_FS) != 0 ||

@@ -14,6 +14,7 @@
 #include "mount/helper_replies.h"
 #include "mount/hidden_file.h"
 #include "mount/kernel.h"
+#include "mount/registered_file.h"
 
 namespace minitx::mount {
 
@@ -33,7 +34,7 @@ inline constexpr int kKeepPagesFlag = O_DSYNC;
 // Opens the node for reading in the mount whose root is in `root`, and stores it in `file`. It
 // blocks like run_on_node, and needs CAP_DAC_READ_SEARCH.
 void open_hidden_node(const HiddenFile& root, dev_t device_number, FuseNodeId node_id,
-                      const HiddenFile& file);
+                      const RegisteredFile& file);
 
 // These two use run_on_node. The second stores the id of its thread just before the rename.
 PathState walk_path(const MountLocation& mount, const NodeLocation& node);

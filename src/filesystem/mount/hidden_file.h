@@ -1,5 +1,5 @@
 // Keeps a file open in an unread message of a socket. /proc then shows no user of that file, so
-// `fuser -k` does not kill this process.
+// `fuser -k` does not kill this process. Keep few of them; see registered_file.h.
 #pragma once
 
 #include "base/file_descriptor.h"
@@ -11,14 +11,12 @@ class HiddenFile {
   // After an error, store_file has no effect.
   HiddenFile();
 
-  // These two work on a thread with its own descriptors, if it has kept the respective socket.
   void store_file(const FileDescriptor& file) const;
-  // Returns a new descriptor of the stored file, which is not open if there is none.
+  // Returns a new descriptor of the stored file, which is not open if there is none. This works
+  // on a thread with its own descriptors, if it has kept the receiver.
   FileDescriptor load_file() const;
 
-  int get_sender() const { return sender_.get(); }
   int get_receiver() const { return receiver_.get(); }
-  void close_sender() { sender_ = {}; }
 
  private:
   FileDescriptor sender_;

@@ -2,18 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/mount.h>
-#include <unistd.h>
-
-#include <algorithm>
 
 namespace minitx::mount {
 namespace {
-
-// Each guard takes a descriptor, and the client needs the others.
-size_t get_max_guard_count() {
-  constexpr size_t kMaxGuardCount = 16384;
-  return std::min<size_t>(kMaxGuardCount, sysconf(_SC_OPEN_MAX) / 4);
-}
 
 void destroy_on_thread(NotifierPool& threads, std::shared_ptr<void> object) {
   threads.start_job([object = std::move(object)]() mutable { object.reset(); });
@@ -23,19 +14,18 @@ void destroy_on_thread(NotifierPool& threads, std::shared_ptr<void> object) {
 
 std::function<bool()> WriteLeaseGuards::add_guard(const MountLocation& mount, FuseNodeId node_id) {
   unused_node_ids_.erase(node_id);
-  if (guards_.contains(node_id) || guards_.size() >= get_max_guard_count()) return nullptr;
+  if (guards_.contains(node_id)) return nullptr;
   const auto guard = guards_[node_id] = std::make_shared<Guard>();
   if (!clone_) clone_ = std::make_shared<Clone>();
-  return [mount, node_id, guard, clone = clone_] {
+  return [mount, node_id, guard, clone = clone_, table = table_] {
     std::call_once(clone->open_flag, [&] {
       const FileDescriptor root(
           open_tree(AT_FDCWD, mount.mount_point.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
       if (root.is_open()) clone->root.emplace().store_file(root);
     });
-    if (clone->root) {
-      guard->file = std::make_shared<HiddenFile>();
+    if (const auto slot = clone->root ? table->allocate_slot() : std::nullopt) {
+      guard->file = std::make_shared<RegisteredFile>(table, *slot);
       open_hidden_node(*clone->root, mount.device_number, node_id, *guard->file);
-      guard->file->close_sender();
     }
     guard->is_opening = false;
     return true;

@@ -34,7 +34,7 @@ class WriteLeaseGuards {
 
  private:
   struct Guard {
-    std::shared_ptr<HiddenFile> file;
+    std::shared_ptr<RegisteredFile> file;
     std::atomic<bool> is_opening = true;
   };
   struct Clone {
@@ -42,6 +42,7 @@ class WriteLeaseGuards {
     std::optional<HiddenFile> root;
   };
 
+  std::shared_ptr<RegisteredFileTable> table_ = std::make_shared<RegisteredFileTable>();
   absl::flat_hash_map<FuseNodeId, std::shared_ptr<Guard>> guards_;
   // A guard stays during its open, so that a listener of fanotify that opens the file for that
   // event causes no further one.
