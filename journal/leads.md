@@ -39,6 +39,8 @@ Suspected bugs, and whether a test reproduced them.
 | A kill during a migration loses data. | Refuted, as far as tried | 144 upgrades from five releases matched in every byte. |
 | Chains of backup, salvage, `enlarge`, `add-nodes` and `load` lose bytes. | Refuted, as far as tried | 69 generations matched in every byte. |
 | Damaged files, read errors, `resume` or `release` under load give a wrong answer. | Refuted, as far as tried | 1.66 million recorded minitransactions under 3,393 faults on 0.5.0 had no violation. |
+| With two reverted hosts, the order of the registrations proves a replaced manager current. | Reproduced | [UW1](bugs/UW1.md) |
+| A client misses a restart's poll if only the leader receives the reset of its connection. | Undecided | `client_poll.pml` fails with `ONE_SIDED_RESET`: the client needs 3.5 s, and the leader repeats a poll for 2.65 s. Two simulated attempts did not show it. |
 | A restored etcd gives out a revision again. | Reproduced | [ETCD5](bugs/ETCD5.md) |
 | A manager on the copy of a peer's directory counts at once. | Reproduced | [MGR6](bugs/MGR6.md) |
 | A witness arrives after a forced recovery has accepted a reused ballot. | Obsolete | 0.5.0 has no forced recovery. `resume` accepts no loss, and a salvage takes a new cluster id. |
@@ -93,13 +95,10 @@ An independent model-run test of the operator's tools saw these on real processe
 
 Tests of the latest fixes left these from reading the code. They are undecided.
 
-- With two reverted hosts, the order in which the replicas register might prove a replaced manager current.
 - A replacement that restarts during its catch-up, beside an absent replica, might wait.
 - A hung read during the verification of a stop blocks the event loop, so its timeout and a second signal might not act.
 - An error while sealing or reading a journal's mirror might fail a recovery whose link is intact.
 - The identifier of [OP9](bugs/OP9.md) might refuse a backup of 0.2.1 whose nodes have different failure logs.
 - `down` does not learn a server's exit code, and so might hide a failed stop.
 - An `exec` during an outage might leave `ENOLCK` on the locks that survive it.
-- `MissedMarkerTest.SoleReplicaGetsItFromAnotherNode` misses its 900 ms with about 1% of the seeds, before and after the latest fixes. The cause is not diagnosed.
-- In about 1 of 12,000 seeds of the simulator, too few servers approve a move of a manager within 60 s: 3003640, 3006225, 3036995, 3039386 and 3053148 on 23230f20. 7c7b5ff7 has the same rate.
 - A replaced replica was still running at the end of one recorded history with two replicas and a sole manager that was emptied 13 times.

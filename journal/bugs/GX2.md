@@ -13,3 +13,4 @@ Without any input that names the successor, the disks cannot show the replacemen
 **Cost.** An address from an unfinished `replace`, or a mistyped one in `--without`, makes the salvage need `--accept-data-loss`. So does the survival of one of two replicas without the managers. The report names the reason.
 
 **Test.** `SalvagePlanTest.OutdatedMembershipProvesNothing`, `test_replaced_replica_with_its_own_cluster_file_is_not_lossless`.
+In that case the simulator repeats the salvage with a confirmed membership, and requires a lossless result, so no other doubt can hide behind this one.

@@ -14,4 +14,4 @@
 Refusing all copies on such a host was rejected: one old directory would then stop every node of a cluster on one host.
 
 **Test.** `test_reverted_copy_of_an_idle_node_proves_no_manager_current` and `test_resume_from_a_stale_survivor_serves_no_old_bytes`.
-The second node of `test_old_majority_waits_for_the_current_replica` shares the reverted host, so that case now expects the wait, and a salvage that keeps every update.
+`test_old_majority_waits_for_the_current_replica` has its second node on other hosts, and requires service. On one host, its disks are those of KW4 with both movers reverted, so no rule can serve there; `test_old_majority_on_the_only_host_needs_a_salvage` expects a salvage that keeps every update.

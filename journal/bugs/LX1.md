@@ -31,4 +31,4 @@ The exit of a replica that has used AIO took 100 ms in place of 2 to 7 ms, since
 A second process that shares the address space could take over that wait; it was not built.
 An early result can wait for the previous write of its page of `log.tail`, and on FUSE for the whole previous sync. Early lock waiters are then several times slower on a slow disk.
 
-**Tests.** `PausedReplicaTest`, `LogTailTest` and `test_paused_replicas.py`. On ext4 on a loop device, whose image was copied during the pause in place of a power loss, 4 of 6 trials undid a result before the fix, and 0 of 6 after it.
+**Tests.** `verification/submission.pml`, `PausedReplicaTest`, `LogTailTest` and `test_paused_replicas.py`. On ext4 on a loop device, whose image was copied during the pause in place of a power loss, 4 of 6 trials undid a result before the fix, and 0 of 6 after it.

@@ -269,11 +269,13 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [KZ1](KZ1.md) | a reverted copy proved a replaced manager current |
 | [CW1](CW1.md) | a replaced replica was no witness of a loss |
 | [KW4, KW5](KW4-KW5.md) | an idle or an added node proved a replaced manager current |
-| [RW1](RW1.md) | the manager forgot a reverted host once it was stopped (*partly open*) |
+| [RW1](RW1.md) | the manager forgot a reverted host once it was stopped |
 | [RW2](RW2.md) | one reverted follower left no node a complete survivor |
 | [RW3](RW3.md) | one reverted follower blocked `add-nodes` |
 | [RW4](RW4.md) | an empty start right after a power failure took the vote from the real directory (*open*) |
-| [UW1](UW1.md) | a replacement hides a reverted host (*open*) |
+| [UW1](UW1.md) | a replacement, or the order of registrations, hid a reverted host |
+| [MARK2](MARK2.md) | a primary without a manager asked itself for a backup's marker |
+| [SIM8](SIM8.md) | the simulator's operator waited for managers that had no majority |
 | [UW2](UW2.md) | a stop on a stalled disk skips the verification (*open*) |
 | [UW3](UW3.md) | a mount's guards block the passing of descriptors |
 | [KZ2](KZ2.md) | a replaced sole manager confirmed its old membership |

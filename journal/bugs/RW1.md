@@ -1,4 +1,4 @@
-# RW1: the manager forgot a reverted host once it was stopped (partly open)
+# RW1: the manager forgot a reverted host once it was stopped
 
 **Found by** an independent model-run test of the fix of [KW4](KW4-KW5.md), of which it is a remainder.
 
@@ -6,10 +6,10 @@
 
 **Cause.** `has_node_with_half_of_copies` takes the reverted hosts from the attached replicas only. Without that host, the copies of node 1 prove the managers current, although they all lack the move.
 
-**Fix.** The leading manager keeps the host of a reverted copy that detaches, until every node serves. The Spin models have not been extended for this rule, or for that of [RW2](RW2.md).
+**Fix.** The managers store the host of a reverted copy until every node serves, and a salvage reads it from their state. [UW1](UW1.md) has the whole rule, and its model.
+
+**Failed attempt.** Keeping the hosts in the leader's memory. A restart forgot them, and a salvage never had them.
 
 **Cost.** Emptying a reverted directory no longer lifts the refusal of `resume`, unless a node has the voters of RW2.
 
-**Still open.** That set is only in memory, so a restart or a change of the leader forgets it, and a salvage never has it. The managers would have to store it with their state.
-
-**Test.** `test_stop_of_a_reverted_host_proves_no_manager_current`, which is an expected failure with a restart of the manager.
+**Tests.** `test_stop_of_a_reverted_host_proves_no_manager_current` and `test_salvage_without_the_reverted_copy_is_not_lossless`.

@@ -10,6 +10,8 @@
 
 **Rejected.** Counting a node that voted before the reverted copy registered. The idle node of [RW1](RW1.md) can restart first.
 
+**Cost.** One pass over the replicas every 2.5 s, without a message or a write. The rule accepts more than before, so `verification/succession.pml` checks it. That model fails if a mark outlasts its session, or is set while a node waits.
+
 **Limit.** A leader under which some node has never served has no marks, and refuses as [before](KW4-KW5.md).
 
 **Test.** `test_running_primary_is_a_complete_survivor_beside_a_reverted_follower`.

@@ -6,6 +6,8 @@
 
 **Cause.** That of [RW2](RW2.md), through `check_managers_unreplaced`.
 
-**Fix.** That of RW2. A remaining refusal names the reverted hosts, and says to wait for the copy or to return its disk.
+**Fix.** `add-nodes` needs no proof while every node serves, and otherwise that of RW2. A remaining refusal names the reverted hosts.
 
-**Test.** `NodeIsAddedBesideARevertedFollowerThatCannotCatchUp`.
+**Cost.** None beyond that of RW2. While a node waits beside a reverted host that all others have used, no node can be added.
+
+**Test.** `NodeIsAddedBesideARevertedFollowerThatCannotCatchUp`, and `test_refusal_of_a_new_node_names_the_reverted_host` for the message.

@@ -7,6 +7,7 @@ import time
 import minitx
 import pytest
 from local_cluster import MINITX, wait_until
+from loopback_hosts import reserve_hosts
 from mounts import pause_process
 from pausable_client import PausableClient
 from salvaged_clusters import list_incomplete_nodes, salvage_cluster
@@ -298,9 +299,8 @@ def test_client_detects_a_reverted_cluster_that_reuses_a_ballot(
         salvage_old_copy(cluster, allocate_cluster())
 
 
-@pytest.mark.parametrize("node_count", [1, 2])
-def test_old_majority_waits_for_the_current_replica(start_cluster, allocate_cluster, node_count):
-    cluster = start_cluster(node_count=node_count, node_size="8MiB")
+def start_old_majority(cluster):
+    """Restarts the manager and two reverted replicas of node 0, which must not serve."""
     cluster.run("exec", "add 0 0 1")
     wait_until(lambda: is_synced(cluster), "the syncs of node 0")
     copy_directories(cluster, "old", "node-0-[01]")
@@ -312,6 +312,22 @@ def test_old_majority_waits_for_the_current_replica(start_cluster, allocate_clus
     for arguments in [("--manager", 0), ("--replica", 0), ("--replica", 1)]:
         start_processes(cluster, *arguments)
     assert cluster.run("read", 0, 0, 8, "--timeout", "1s", check=False).returncode == 1
+
+
+def test_old_majority_waits_for_the_current_replica(start_cluster):
+    cluster = start_cluster(node_count=1, node_size="8MiB")
+    # This node shows that the reverted replicas have not moved the manager.
+    cluster.run("add-nodes", "--nodes", 1, "--hosts", ",".join(reserve_hosts()))
+    cluster.wait_until_healthy()
+    start_old_majority(cluster)
+    cluster.start()
+    assert read_counter_as_new_client(cluster, 0) == 1 + WRITE_COUNT
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_old_majority_on_the_only_host_needs_a_salvage(start_cluster, allocate_cluster, node_count):
+    cluster = start_cluster(node_count=node_count, node_size="8MiB")
+    start_old_majority(cluster)
     # Only a node on other hosts could show that the reverted replicas have not moved the manager.
     start_processes(cluster)
     expect_waiting_node(cluster)

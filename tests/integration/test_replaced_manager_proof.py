@@ -1,13 +1,11 @@
 """The state of a replaced manager must not prove that a stale replica is a complete survivor."""
 
-import contextlib
 import os
 import shutil
 import signal
 import tomllib
 
 import pytest
-from known_bugs import expect_known_bug
 from local_cluster import run_minitx, wait_until
 from loopback_hosts import reserve_hosts
 from salvaged_clusters import list_data_directories
@@ -15,7 +13,7 @@ from salvaged_clusters import list_data_directories
 
 @pytest.fixture
 def hosts():
-    return reserve_hosts()
+    return reserve_hosts(4)
 
 
 def list_host_directories(cluster, host):
@@ -38,7 +36,7 @@ def make_cluster_stale(cluster, hosts, has_idle_node=False):
     With `has_idle_node`, the disks of hosts[1] also remain, but are reverted to before `old`.
     """
     run_minitx("init", "--dir", cluster.directory, "--data-root", cluster.directory / "data",
-               "--nodes", 1 + has_idle_node, "--hosts", ",".join(hosts),
+               "--nodes", 1 + has_idle_node, "--hosts", ",".join(hosts[:3]),
                "--manager-hosts", hosts[0])
     # A failover before the stop would move the primary away from hosts[0].
     cluster.add_settings('primary_timeout = "3s"')
@@ -81,7 +79,7 @@ def stale_cluster(allocate_cluster, hosts):
 
 
 def test_salvage_of_a_stale_survivor_is_not_lossless(stale_cluster, hosts):
-    report = stale_cluster.run_json("salvage", "--dry-run", "--without", ",".join(hosts[1:]))
+    report = stale_cluster.run_json("salvage", "--dry-run", "--without", ",".join(hosts[1:3]))
     assert not report["is_lossless"]
 
 
@@ -109,30 +107,65 @@ def test_reverted_copy_of_an_idle_node_proves_no_manager_current(allocate_cluste
     assert not cluster.run_json("salvage", "--dry-run")["is_lossless"]
 
 
-@pytest.mark.parametrize("restarts_manager", [False, True])
-def test_stop_of_a_reverted_host_proves_no_manager_current(
-        allocate_cluster, hosts, restarts_manager):
+@pytest.fixture
+def refilled_cluster(allocate_cluster, hosts):
+    """Node 0 waits beside the reverted hosts[1]. The idle node 1 has refilled its empty replica."""
     cluster = make_cluster_stale(allocate_cluster(), hosts, has_idle_node=True)
     start_servers(cluster)
     wait_until(lambda: len(cluster.get_replicas(1, "follower")) == 2, "the restart of node 1")
     wait_until(lambda: all(replica["persisted_lsn"] for replica in cluster.get_replicas(1)),
                "the refill of node 1")
+    return cluster
+
+
+def expect_refused_resume(cluster, hosts):
+    result = cluster.run("resume", "--without", ",".join(hosts[1:3]), "--disks-destroyed",
+                         "--timeout", "8s", check=False)
+    assert cluster.run("read", 0, 0, 3, "--raw", check=False).stdout != "old"
+    assert result.returncode == 1
+
+
+@pytest.mark.parametrize("restarts_manager", [False, True])
+def test_stop_of_a_reverted_host_proves_no_manager_current(
+        refilled_cluster, hosts, restarts_manager):
+    cluster = refilled_cluster
     cluster.run("down", "--host", hosts[1], "--kill")
     if restarts_manager:
         cluster.run("down", "--host", hosts[0], "--kill")
         cluster.run("up", "--host", hosts[0], "--timeout", "1s", check=False)
         wait_until(lambda: cluster.get_replicas(1, "primary"), "the second restart of node 1")
-    cluster.run("resume", "--without", ",".join(hosts[1:]), "--disks-destroyed",
-                "--timeout", "20s", check=False)
-    result = cluster.run("read", 0, 0, 3, "--raw", check=False)
-    with expect_known_bug("RW1") if restarts_manager else contextlib.nullcontext():
-        assert result.stdout != "old"
+    expect_refused_resume(cluster, hosts)
+
+
+def test_replacement_on_a_reverted_host_proves_no_manager_current(refilled_cluster, hosts):
+    cluster = refilled_cluster
+    cluster.run("replace", "--host", hosts[1], "--node", 1, "--with", hosts[3])
+    wait_until(lambda: len(cluster.get_replicas(1, "follower")) == 2, "the new replica of node 1")
+    expect_refused_resume(cluster, hosts)
+    cluster.stop("--kill")
+    assert not cluster.run_json("salvage", "--dry-run")["is_lossless"]
+
+
+def test_salvage_without_the_reverted_copy_is_not_lossless(refilled_cluster, hosts):
+    cluster = refilled_cluster
+    cluster.stop("--kill")
+    for directory in list_host_directories(cluster, hosts[1]):
+        shutil.rmtree(directory)
+    assert not cluster.run_json("salvage", "--dry-run")["is_lossless"]
+
+
+def test_refusal_of_a_new_node_names_the_reverted_host(refilled_cluster, hosts):
+    result = refilled_cluster.run("add-nodes", "--nodes", 1, "--replicas", 1, "--hosts", hosts[0],
+                                  check=False)
+    assert result.returncode == 1
+    assert f"return the current disks: reverted_hosts={hosts[1]}" in result.stderr
 
 
 def test_running_primary_is_a_complete_survivor_beside_a_reverted_follower(allocate_cluster, hosts):
     cluster = allocate_cluster()
     run_minitx("init", "--dir", cluster.directory, "--data-root", cluster.directory / "data",
-               "--nodes", 3, "--hosts", ",".join(hosts), "--manager-hosts", hosts[0])
+               "--nodes", 3, "--hosts", ",".join(hosts[:3]),
+               "--manager-hosts", hosts[0])
     cluster.add_settings('primary_timeout = "3s"')
     cluster.start("--format")
     cluster.wait_until_healthy()
@@ -164,7 +197,7 @@ def test_resume_from_a_stale_survivor_serves_no_old_bytes(stale_cluster, hosts, 
         result = cluster.run("add-nodes", "--nodes", 1, "--replicas", 1, "--hosts", hosts[0],
                              check=False)
         assert "the managers may have been replaced" in result.stderr
-    cluster.run("resume", "--without", ",".join(hosts[1:]), "--disks-destroyed",
+    cluster.run("resume", "--without", ",".join(hosts[1:3]), "--disks-destroyed",
                 "--timeout", "20s", check=False)
     result = cluster.run("read", 0, 0, 3, "--raw", check=False)
     assert result.stdout != "old"

@@ -183,39 +183,38 @@ void add_majority_records(NodeId node_id, MergedEvidence& merged) {
   }
 }
 
-// The nodes of a backup have names in place of addresses.
-std::string get_source_host(const std::string& address) {
-  return split_address(address).ok() ? get_address_host(address) : address;
-}
-
 // The move of a manager without etcd needs only a majority of each node, which stores the new list.
-bool is_manager_list_current(const MergedEvidence& merged) {
+bool is_manager_list_current(const MergedEvidence& merged, const Membership& membership,
+                             const SourceMap& witnesses) {
   // A reverted disk may have lost the move, also from the copy of an idle node, whose log passes.
-  std::set<std::string> reverted_hosts;
+  std::vector<std::string> reverted_hosts;
+  for (const auto& [address, source] : witnesses) {
+    std::ranges::copy(source->reverted_hosts, std::back_inserter(reverted_hosts));
+  }
   for (const NodeEvidence& node : merged.nodes) {
     for (const SourceSummary* source : node.sources) {
       const std::optional<size_t> index = node.find_replica_index(*source);
       const Lsn last_lsn = source->copy.get_last_lsn();
       if (index && last_lsn != 0 && last_lsn < node.watermark_lsns[*index]) {
-        reverted_hosts.insert(get_source_host(source->address));
+        reverted_hosts.push_back(get_replica_host(source->address));
       }
     }
   }
-  return std::ranges::any_of(merged.nodes, [&](const NodeEvidence& node) {
+  for (NodeId node_id = 0; node_id < merged.nodes.size(); ++node_id) {
+    const NodeEvidence& node = merged.nodes[node_id];
     const size_t count = std::ranges::count_if(node.sources, [&](const SourceSummary* source) {
       return node.find_replica_index(*source) && source->copy.get_last_lsn() != 0;
     });
-    const auto is_on_reverted_host = [&](const ReplicaConfig& replica) {
-      return reverted_hosts.contains(get_source_host(replica.address));
-    };
-    return node.unknown_addresses.empty() &&
-           std::ranges::none_of(node.config.replicas, is_on_reverted_host) &&
-           intersects_every_majority(count, node.config.replicas.size());
-  });
+    if (node.unknown_addresses.empty() &&
+        intersects_every_majority(count, node.config.replicas.size()) &&
+        !has_used_hosts(node_id, node.config, membership, reverted_hosts)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool is_persisted_lsn_final(NodeId node_id, const MergedEvidence& merged, bool uses_etcd) {
-  if (!uses_etcd && !is_manager_list_current(merged)) return false;
   const size_t store_count = uses_etcd ? 1 : merged.manager_addresses.size();
   const FailureEntry* entry = merged.failure_log.find_latest_entry(node_id);
   size_t count = 0;
@@ -289,18 +288,20 @@ StatusOr<MergedEvidence> merge_summaries(const ClusterConfig& config,
     add_primary_watermark(entry, merged.nodes[entry.node_id]);
   }
   for (const auto& [address, source] : witnesses) add_witness(source->evidence, merged);
+  const bool uses_etcd = !config.etcd_endpoints.empty();
+  const bool are_managers_current = is_manager_list_current(merged, membership, witnesses);
   // Like a move of a manager, a join is synced by a majority of each node before the new one
   // serves.
-  if (omits_planned_nodes && !is_manager_list_current(merged)) {
+  if (omits_planned_nodes && !are_managers_current) {
     return merge_summaries(config, summaries, destroyed_addresses,
                            /*may_omit_planned_nodes=*/false);
   }
   for (NodeId node_id = 0; node_id < merged.nodes.size(); ++node_id) {
     add_majority_records(node_id, merged);
     merged.nodes[node_id].is_persisted_lsn_final =
-        is_persisted_lsn_final(node_id, merged, !config.etcd_endpoints.empty());
+        (uses_etcd || are_managers_current) && is_persisted_lsn_final(node_id, merged, uses_etcd);
     merged.nodes[node_id].is_membership_current =
-        is_membership_current(merged.nodes[node_id], merged, !config.etcd_endpoints.empty());
+        is_membership_current(merged.nodes[node_id], merged, uses_etcd);
   }
   return merged;
 }

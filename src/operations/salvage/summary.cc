@@ -137,6 +137,7 @@ StatusOr<SourceSummary> summarize_manager_state(const ClusterProcess& process, S
   std::ranges::copy(state->failure_log.get_entries_after(0),
                     std::back_inserter(evidence.failure_entries.entries));
   evidence.memberships.push_back(state->membership);
+  summary.reverted_hosts = state->reverted_hosts;
   for (NodeId node_id = 0; node_id < state->ballots.size(); ++node_id) {
     const BallotRecord& record = state->ballots[node_id];
     evidence.known_lsns.push_back({node_id, record.persisted_lsn});

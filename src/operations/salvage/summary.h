@@ -96,8 +96,10 @@ struct SourceSummary {
   CopySummary copy;
   // See read_backup_id.
   uint64_t backup_id = 0;
+  // A manager's ClusterState::reverted_hosts.
+  std::vector<std::string> reverted_hosts;
   MINITX_FIELDS(cluster_id, address, is_manager, node_id, problem, evidence, finished_ballots, copy,
-                backup_id)
+                backup_id, reverted_hosts)
 };
 
 struct SummaryOptions {

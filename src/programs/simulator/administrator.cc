@@ -42,19 +42,22 @@ size_t Administrator::count_replies(const std::vector<std::string>& addresses, c
 }
 
 void Administrator::send_manager_list(const std::vector<std::string>& addresses, Hello hello,
-                                      MessageType reply_type, size_t min_reply_count) {
+                                      MessageType reply_type, size_t min_reply_count,
+                                      absl::FunctionRef<bool()> is_approval_required) {
   hello.cluster_id = state_.config.cluster_id;
   const WorldTime deadline = state_.world.get_time() + 60s;
   while (state_.violation.ok() && count_replies(addresses, hello, reply_type) < min_reply_count) {
     if (state_.world.get_time() < deadline) continue;
+    if (!is_approval_required()) return;
     state_.report_violation(make_violation(
         "no_progress", "too few servers approve the new list of managers: " + addresses.front()));
   }
 }
 
-void Administrator::reconfigure_managers() {
+void Administrator::reconfigure_managers(absl::FunctionRef<bool()> can_elect_leader) {
   send_manager_list(make_manager_list(state_.config.managers).addresses,
-                    {.purpose = ConnectionPurpose::kConsensus}, ManagerAddresses::kType, 1);
+                    {.purpose = ConnectionPurpose::kConsensus}, ManagerAddresses::kType, 1,
+                    can_elect_leader);
 }
 
 void Administrator::announce_managers() {
@@ -63,9 +66,9 @@ void Administrator::announce_managers() {
     for (const ReplicaConfig& replica : state_.config.nodes[node_id].replicas) {
       addresses.push_back(replica.address);
     }
-    send_manager_list(addresses,
-                      {.purpose = ConnectionPurpose::kAdministration, .node_id = node_id},
-                      ReplicaStatusReply::kType, get_majority_count(addresses.size()));
+    send_manager_list(
+        addresses, {.purpose = ConnectionPurpose::kAdministration, .node_id = node_id},
+        ReplicaStatusReply::kType, get_majority_count(addresses.size()), [] { return true; });
   }
 }
 

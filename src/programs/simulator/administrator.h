@@ -1,6 +1,8 @@
 // Changes the membership as the command-line tool does, from a host that has no faults.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <memory>
 
@@ -24,8 +26,9 @@ class Administrator final : private ConnectionHandler {
       absl::AnyInvocable<bool()> may_be_refused = [] { return false; });
   bool is_idle() const { return requests_.empty(); }
   // These functions run the world until the leading manager, or a majority of every node, has
-  // approved the managers of state.config.
-  void reconfigure_managers();
+  // approved the managers of state.config. Like the tool, the first gives up after a timeout, which
+  // is a violation if `can_elect_leader` then holds.
+  void reconfigure_managers(absl::FunctionRef<bool()> can_elect_leader);
   void announce_managers();
 
  private:
@@ -39,7 +42,8 @@ class Administrator final : private ConnectionHandler {
   size_t count_replies(const std::vector<std::string>& addresses, const Hello& hello,
                        MessageType reply_type);
   void send_manager_list(const std::vector<std::string>& addresses, Hello hello,
-                         MessageType reply_type, size_t min_reply_count);
+                         MessageType reply_type, size_t min_reply_count,
+                         absl::FunctionRef<bool()> is_approval_required);
   void send_request();
   // A restarted node needs this before the replacement of its absent replica. It names the
   // replicas of all pending replacements, because each may be a witness for the node of another.

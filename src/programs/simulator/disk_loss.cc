@@ -53,7 +53,10 @@ struct NodeFaults {
     });
   }
   bool has_half_of_disks() const { return 2 * count_surviving_disks() >= replicas.size(); }
-  bool has_majority_of_disks() const { return 2 * count_surviving_disks() > replicas.size(); }
+  // A reverted disk has a directory too.
+  bool has_majority_of_directories() const {
+    return 2 * (count_surviving_disks() + count_disks(kReverted)) > replicas.size();
+  }
   bool has_half_running() const { return 2 * count_disks(kNone) >= replicas.size(); }
   bool has_restart_quorum() const {
     return count_disks(kAbsent) + count_disks(kDestroyed) == 0
@@ -96,21 +99,32 @@ class DiskLoss : FaultScript {
         fault->host->get_disk().restore_snapshot();
       }
     }
-    // Without the managers, exactly half of the disks might be those of replaced replicas.
-    const auto is_sufficient =
-        loses_manager_state_ ? &NodeFaults::has_majority_of_disks : &NodeFaults::has_half_of_disks;
-    const SalvageRequest salvage{.must_be_lossless = std::ranges::all_of(nodes_, is_sufficient),
-                                 .copy_time = copy_time};
-    state_.report_violation(check_salvage(state_, cluster_, salvage));
+    check_salvages(copy_time);
     for (const DiskFault kind : {kNone, kEmpty, kReverted}) start_hosts(select_hosts(kind));
     check_restart();
     start_hosts(select_hosts(kAbsent));
     resume_nodes(current_disks);
-    state_.report_violation(check_salvage(state_, cluster_, salvage));
+    check_salvages(copy_time);
     return_disks(current_disks);
   }
 
  private:
+  // Half of every node's disks must give a lossless salvage. The only exception is the doubt
+  // whether exactly half are those of replaced replicas, which half of the managers rule out.
+  void check_salvages(WorldTime copy_time) {
+    const bool has_half_of_disks = std::ranges::all_of(nodes_, &NodeFaults::has_half_of_disks);
+    const size_t state_count = std::ranges::count_if(managers_, &ManagerHost::has_stored_state);
+    const bool is_membership_proven =
+        !loses_manager_state_ || 2 * state_count >= managers_.size() ||
+        std::ranges::all_of(nodes_, &NodeFaults::has_majority_of_directories);
+    SalvageRequest request{.must_be_lossless = has_half_of_disks && is_membership_proven,
+                           .copy_time = copy_time};
+    state_.report_violation(check_salvage(state_, cluster_, request));
+    if (!has_half_of_disks || is_membership_proven) return;
+    request.must_be_lossless = request.confirms_membership = true;
+    state_.report_violation(check_salvage(state_, cluster_, request));
+  }
+
   void advance_watermarks() {
     std::vector<Lsn> old_lsns(nodes_.size());
     for (NodeId node_id = 0; node_id < nodes_.size(); ++node_id) {

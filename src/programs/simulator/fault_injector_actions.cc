@@ -102,7 +102,14 @@ void FaultInjector::move_manager() {
   }
   if (!state_.scenario.uses_shared_store && state_.scenario.manager_count > 1 &&
       !are_managers_lost && !may_lack_state && !(is_manager_state_old_ && are_others_empty)) {
-    administrator_.reconfigure_managers();
+    // An emptied manager that no leader has admitted counts toward no majority.
+    administrator_.reconfigure_managers([&] {
+      const size_t state_count =
+          std::ranges::count_if(cluster_.get_managers(), [&](const auto& manager) {
+            return manager.get() != &host && manager->has_stored_state();
+          });
+      return !is_manager_state_old_ || 2 * state_count > cluster_.get_managers().size();
+    });
   }
   administrator_.announce_managers();
   for (Host* moved_host : moved_hosts) {

@@ -22,10 +22,11 @@ class SalvageTool {
     }
   }
 
-  StatusOr<SalvagePlan> create_plan(SalvageChoices choices) {
+  StatusOr<SalvagePlan> create_plan(SalvageChoices choices, bool confirms_membership) {
     std::vector<SourceSummary> summaries;
     for (const auto& host : cluster_.get_managers()) {
       MINITX_ASSIGN_OR_RETURN(summaries.emplace_back(), summarize_host(*host, std::nullopt));
+      if (confirms_membership) summaries.back().finished_ballots.resize(state_.scenario.node_count);
     }
     for (NodeId node_id = 0; node_id < state_.scenario.node_count; ++node_id) {
       bool has_copy = false;
@@ -101,7 +102,8 @@ std::string describe_plan(const SalvagePlan& plan) {
 
 Status check_salvage(SimulationState& state, SimulatedCluster& cluster, SalvageRequest request) {
   SalvageTool tool(state, cluster);
-  const StatusOr<SalvagePlan> plan = tool.create_plan(std::move(request.choices));
+  const StatusOr<SalvagePlan> plan =
+      tool.create_plan(std::move(request.choices), request.confirms_membership);
   const StatusOr<History> history = plan.ok() ? tool.read_salvaged_state(*plan) : plan.status();
   if (!history.ok()) return make_violation("salvage_failed", history.status().message());
   ++(plan->is_lossless() ? state.counters.lossless_salvage_count

@@ -10,6 +10,8 @@ struct SalvageRequest {
   // The tool itself adds the nodes without a copy.
   SalvageChoices choices;
   bool must_be_lossless = false;
+  // The summaries of emptied managers confirm the membership, and have no other evidence.
+  bool confirms_membership = false;
   // See check_salvaged_state.
   WorldTime copy_time{0};
 };

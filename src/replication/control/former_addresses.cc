@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "config/address.h"
 
 namespace minitx {
 namespace {
@@ -67,6 +68,24 @@ std::optional<uint32_t> find_former_replica(const Membership& membership, NodeId
     if (std::ranges::count(moves.former_addresses, address) != 0) return index;
   }
   return std::nullopt;
+}
+
+std::string get_replica_host(const std::string& address) {
+  return split_address(address).ok() ? get_address_host(address) : address;
+}
+
+bool has_used_hosts(NodeId node_id, const NodeConfig& node, const Membership& membership,
+                    std::span<const std::string> hosts) {
+  if (hosts.empty()) return false;
+  const auto is_on_hosts = [&](const std::string& address) {
+    return std::ranges::count(hosts, get_replica_host(address)) != 0;
+  };
+  const auto has_former_address = [&](const Replacement& replacement) {
+    return replacement.node_id == node_id &&
+           std::ranges::any_of(replacement.former_addresses, is_on_hosts);
+  };
+  return std::ranges::any_of(node.replicas, is_on_hosts, &ReplicaConfig::address) ||
+         std::ranges::any_of(membership.replacements, has_former_address);
 }
 
 std::span<const std::string> get_former_managers(const Membership& membership) {

@@ -31,6 +31,12 @@ void restore_replica(NodeId node_id, uint32_t replica_index, const Membership& s
 std::optional<uint32_t> find_former_replica(const Membership& membership, NodeId node_id,
                                             const std::string& address);
 
+// Returns `address` itself if it has no port, like the name of a node in a backup.
+std::string get_replica_host(const std::string& address);
+// Returns whether a replica of `node`, or a former one of `node_id`, is on one of `hosts`.
+bool has_used_hosts(NodeId node_id, const NodeConfig& node, const Membership& membership,
+                    std::span<const std::string> hosts);
+
 std::span<const std::string> get_former_managers(const Membership& membership);
 bool is_former_manager(const Membership& membership, const std::string& address);
 

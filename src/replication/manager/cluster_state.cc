@@ -18,6 +18,7 @@ constexpr char kExclusionsKey[] = "exclusions";
 constexpr char kGenerationsKey[] = "generations";
 constexpr char kDroppedKey[] = "dropped";
 constexpr char kProofKeysKey[] = "proof_keys";
+constexpr char kRevertedKey[] = "reverted";
 constexpr char kReplacementsKey[] = "replacements";
 constexpr char kServersKey[] = "servers";
 constexpr char kAcknowledgedKey[] = "acknowledged";
@@ -139,7 +140,8 @@ Status load_failure_log(std::span<const FailureEntry> entries, FailureLog& failu
 
 StateChange compute_change(const ClusterState& old_state, const ClusterState& new_state) {
   StateChange change{.acknowledged_membership_version = new_state.acknowledged_membership_version,
-                     .proof_keys = new_state.proof_keys};
+                     .proof_keys = new_state.proof_keys,
+                     .reverted_hosts = new_state.reverted_hosts};
   if (old_state.membership.version != new_state.membership.version) {
     change.membership = new_state.membership;
   }
@@ -154,6 +156,7 @@ void apply_change(const StateChange& change, ClusterState& state) {
   if (change.ballots) state.ballots = *change.ballots;
   state.acknowledged_membership_version = change.acknowledged_membership_version;
   state.proof_keys = change.proof_keys;
+  state.reverted_hosts = change.reverted_hosts;
   for (const FailureEntry& entry : change.failure_entries.entries) {
     state.failure_log.append_entry(entry);
   }
@@ -194,6 +197,9 @@ std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState&
   }
   if (old_state.proof_keys != new_state.proof_keys) {
     values.emplace_back(kProofKeysKey, encode(new_state.proof_keys));
+  }
+  if (old_state.reverted_hosts != new_state.reverted_hosts) {
+    values.emplace_back(kRevertedKey, encode(new_state.reverted_hosts));
   }
   // This value directly precedes the header, because the ids of planned nodes follow node_count.
   if (Bytes record = encode_server_record(new_state.membership);
@@ -242,6 +248,9 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
   }
   if (values.contains(kProofKeysKey)) {
     MINITX_RETURN_IF_ERROR(decode_value(values, kProofKeysKey, state.proof_keys));
+  }
+  if (values.contains(kRevertedKey)) {
+    MINITX_RETURN_IF_ERROR(decode_value(values, kRevertedKey, state.reverted_hosts));
   }
   if (values.contains(kReplacementsKey)) {
     MINITX_RETURN_IF_ERROR(decode_value(values, kReplacementsKey, state.membership.replacements));

@@ -13,6 +13,7 @@
 //   servers       the managers and the planned nodes of the Membership
 //   acknowledged  acknowledged_membership_version, unless it is 0
 //   proof_keys    ClusterState::proof_keys
+//   reverted      ClusterState::reverted_hosts
 //   failures/<n>  256 failure entries
 //
 // A change rewrites only the values that it affects. The header is written last, and whatever lies
@@ -92,6 +93,8 @@ struct ClusterState {
   uint64_t acknowledged_membership_version = 0;
   // The keys of the persistence proofs under the latest cluster tokens, oldest first.
   std::vector<Bytes> proof_keys;
+  // Without etcd: the hosts of the reverted copies that have reported since every node last served.
+  std::vector<std::string> reverted_hosts;
 };
 
 // The difference between a state and a later one.
@@ -101,6 +104,7 @@ struct StateChange {
   FailureEntries failure_entries;
   uint64_t acknowledged_membership_version = 0;
   std::vector<Bytes> proof_keys;
+  std::vector<std::string> reverted_hosts;
 
   bool is_empty() const { return !membership && !ballots && failure_entries.entries.empty(); }
 };

@@ -43,12 +43,22 @@ std::optional<size_t> find_last_primary(const RecoveryEvidence& evidence) {
   return std::nullopt;
 }
 
+bool are_managers_unreplaced(const RecoveryEvidence& evidence) {
+  if (evidence.manager_proof != ManagerListProof::kProvisional) {
+    return evidence.manager_proof == ManagerListProof::kComplete;
+  }
+  return std::ranges::all_of(list_absent_replicas(evidence.witness_nodes), [&](auto address) {
+    return evidence.destroyed_addresses.contains(address);
+  });
+}
+
 // Returns whether a best log that reaches evidence.persisted_lsn has every persisted record,
 // whatever the other copies have lost.
 bool is_completeness_provable(const RecoveryEvidence& evidence, const CopyStates& copies) {
   const std::optional<size_t> index = find_last_primary(evidence);
-  return evidence.has_issued_latest_ballots && !evidence.may_have_successor_managers &&
-         (evidence.is_persisted_lsn_final || (index && copies[*index] == CopyState::kIntact));
+  return evidence.has_issued_latest_ballots &&
+         (evidence.is_persisted_lsn_final || (index && copies[*index] == CopyState::kIntact)) &&
+         are_managers_unreplaced(evidence);
 }
 
 CopyState classify_copy(const RecoveryEvidence& evidence, const ReplicaEvidence& replica,
@@ -157,6 +167,17 @@ bool awaits_unknown_replica(const RecoveryEvidence& evidence) {
   return !evidence.unknown_address.empty() &&
          !evidence.destroyed_addresses.contains(evidence.unknown_address) &&
          is_rule_enabled(SafetyRule::kListedReplicas);
+}
+
+std::vector<std::string_view> list_absent_replicas(std::span<const WitnessNode> nodes) {
+  std::vector<std::string_view> addresses;
+  for (const WitnessNode& node : nodes) {
+    if (!node.may_have_served) continue;
+    for (const WitnessReplica& replica : node.replicas) {
+      if (replica.current_testimony == Testimony::kAbsent) addresses.emplace_back(replica.address);
+    }
+  }
+  return addresses;
 }
 
 QuorumKind find_quorum(const RecoveryEvidence& evidence, const CopyStates& copies) {

@@ -43,6 +43,8 @@ CopyStates classify_copies(const RecoveryEvidence& evidence);
 QuorumKind find_quorum(const RecoveryEvidence& evidence, const CopyStates& copies);
 // Returns whether evidence.unknown_address is set, and is not declared destroyed.
 bool awaits_unknown_replica(const RecoveryEvidence& evidence);
+// Returns the absent replicas of all nodes that may have served.
+std::vector<std::string_view> list_absent_replicas(std::span<const WitnessNode> nodes);
 size_t count_voters(const RecoveryEvidence& evidence, const CopyStates& copies);
 // Returns the index of the replica to promote. Its log is the best of some quorum (S13). Among
 // such replicas it avoids the ones that stop or decline, the ones with a higher failure_count, and

@@ -141,6 +141,7 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
     send_ballot(index);
   }
   record_lsns(index, old_status);
+  record_reverted_host(index);
   if (report.status.ballot > get_issued_ballot()) {
     keeper_.modify_state().ballots[node_id_].ballot = std::min(report.status.ballot, kMaxBallot);
   }

@@ -31,10 +31,10 @@ class NodeSupervisor {
     virtual void handle_node_confirmation() = 0;
     // Returns CurrentBallot::round.
     virtual uint64_t get_round() const = 0;
-    // Returns whether has_voters_since holds for any node.
-    virtual bool has_node_with_voters_since(uint64_t round) const = 0;
-    // Likewise for has_half_of_copies, of a node without a replica on the host of a reverted copy.
-    virtual bool has_node_with_half_of_copies() const = 0;
+    // Returns the best proof among the nodes that satisfy `has_quorum`, which means that replicas
+    // that intersect every majority know of no move.
+    virtual ManagerListProof find_manager_proof(
+        absl::FunctionRef<bool(const NodeSupervisor&)> has_quorum) const = 0;
     // Sends the round to the replicas of all nodes, which return it.
     virtual void announce_round() = 0;
     // For an attached replica without a generation. set_generation follows once that is stored.
@@ -87,9 +87,8 @@ class NodeSupervisor {
   void mark_trusted_voters();
   // Returns whether the marked voters that are still attached intersect every majority.
   bool has_half_of_trusted_voters() const;
-  bool has_replica_on_hosts(const AddressSet& hosts) const;
-  // Adds the host of each attached replica whose log shows a revert.
-  void add_reverted_hosts(AddressSet& hosts) const;
+  // Adds the missing host of each attached replica whose log shows a revert.
+  void add_reverted_hosts(std::vector<std::string>& hosts) const;
   // Returns whether the replacement of the replica at `index`, which `reported` has and the leader
   // lacks, is known to be undecided. `sender_address` is that of the reporting replica, if any.
   bool is_replacement_obsolete(const Membership& reported, uint32_t index,
@@ -202,6 +201,8 @@ class NodeSupervisor {
   bool may_confirm_replica(size_t index, uint64_t round) const;
   bool are_managers_current(size_t index, uint64_t round) const;
   bool is_copy_reverted(size_t index) const;
+  // Updates ClusterState::reverted_hosts.
+  void record_reverted_host(size_t index);
   // Returns the version of the membership that fences the replica's former addresses, or 0.
   uint64_t get_fencing_version(size_t index) const;
   bool is_predecessor_fenced(size_t index, uint64_t round, uint64_t membership_version,

@@ -81,8 +81,14 @@ bool NodeSupervisor::may_supersede_directory(size_t index, const std::string& ad
 // etcd, the write before its admission has proven the leadership.
 bool NodeSupervisor::are_managers_current(size_t index, uint64_t round) const {
   if (witnesses_.uses_etcd() || replicas_[index].has_voted || destroyed_indexes_.any() ||
-      host_.has_node_with_voters_since(round) ||
-      !is_rule_enabled(SafetyRule::kUnreplacedManagers)) {
+      has_voters_since(round) || !is_rule_enabled(SafetyRule::kUnreplacedManagers)) {
+    return true;
+  }
+  const ManagerListProof proof = host_.find_manager_proof(
+      [round](const NodeSupervisor& node) { return node.has_voters_since(round); });
+  if (proof == ManagerListProof::kComplete ||
+      (proof == ManagerListProof::kProvisional &&
+       (has_half_of_copies() || list_absent_replicas(witnesses_.get_nodes()).empty()))) {
     return true;
   }
   const RecoveryEvidence evidence =
@@ -127,18 +133,23 @@ bool NodeSupervisor::is_copy_reverted(size_t index) const {
           report.status.last_lsn < detector_.get_watermark(node_id_, index));
 }
 
-void NodeSupervisor::add_reverted_hosts(AddressSet& hosts) const {
+void NodeSupervisor::add_reverted_hosts(std::vector<std::string>& hosts) const {
   for (size_t index = 0; index < replicas_.size(); ++index) {
-    if (is_copy_reverted(index))
-      hosts.insert(get_address_host(get_config().replicas[index].address));
+    if (!is_copy_reverted(index)) continue;
+    std::string host = get_address_host(get_config().replicas[index].address);
+    if (std::ranges::count(hosts, host) == 0) hosts.push_back(std::move(host));
   }
 }
 
-bool NodeSupervisor::has_replica_on_hosts(const AddressSet& hosts) const {
-  return !hosts.empty() &&
-         std::ranges::any_of(get_config().replicas, [&](const ReplicaConfig& replica) {
-           return hosts.contains(get_address_host(replica.address));
-         });
+void NodeSupervisor::record_reverted_host(size_t index) {
+  const Report& report = replicas_[index].report;
+  // An emptied replica is also below its watermark while it catches up.
+  const bool may_be_refilling =
+      !report.awaits_confirmation && !is_voter(report.status) && report.conflict_lsn == 0;
+  if (witnesses_.uses_etcd() || may_be_refilling || !is_copy_reverted(index)) return;
+  std::string host = get_address_host(get_config().replicas[index].address);
+  if (std::ranges::count(keeper_.get_state().reverted_hosts, host) != 0) return;
+  keeper_.modify_state().reverted_hosts.push_back(std::move(host));
 }
 
 bool NodeSupervisor::is_serving() const {

@@ -150,8 +150,9 @@ RecoveryEvidence NodeSupervisor::collect_evidence(
     evidence.entry_ballot = entry->ballot;
     evidence.entry_primary_address = entry->primary_address;
     evidence.has_issued_latest_ballots = record.own_ballot == record.ballot;
-    evidence.may_have_successor_managers =
-        !witnesses_.uses_etcd() && !has_half_of_copies() && !host_.has_node_with_half_of_copies();
+    if (!witnesses_.uses_etcd() && !has_half_of_copies()) {
+      evidence.manager_proof = host_.find_manager_proof(&NodeSupervisor::has_half_of_copies);
+    }
     evidence.excluded_index = find_excluded_index(node_id_, keeper_);
     evidence.is_persisted_lsn_final = detector_.get_finished_ballot(node_id_) == entry->ballot;
     evidence.has_received_final_report = finished_ballot_ == entry->ballot;

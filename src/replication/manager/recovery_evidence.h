@@ -48,6 +48,15 @@ struct WitnessNode {
   bool is_state_confirmed = false;
 };
 
+// The evidence that the replicas have approved no move of the managers, weakest first.
+enum class ManagerListProof : uint8_t {
+  kMissing,
+  // It rests on replicas that may have restarted. An absent replica of any node may show that their
+  // host was reverted.
+  kProvisional,
+  kComplete,
+};
+
 enum class PollState : uint8_t { kNotRequested, kQueued, kRunning, kEnded };
 
 // The progress of an election whose ballot is stored, and whose winner is not chosen.
@@ -80,9 +89,8 @@ struct RecoveryEvidence {
   // The managers have appended that entry and issued each later ballot. They have adopted neither
   // from a replica, which could be a deposed primary, and have not lost their state since.
   bool has_issued_latest_ballots = false;
-  // The absent replicas of every node may have approved a move of these managers, whose successors
-  // may have issued later ballots.
-  bool may_have_successor_managers = false;
+  // Without it, successors of these managers may have issued later ballots.
+  ManagerListProof manager_proof = ManagerListProof::kComplete;
   // Every persisted record is on the disks of both other replicas. See Exclusion.
   std::optional<size_t> excluded_index;
 

@@ -296,6 +296,10 @@ AddressSet find_resume_addresses(RecoveryEvidence evidence, const AddressSet* de
     }
     copies = classify_copies(evidence);
   }
+  if (evidence.manager_proof == ManagerListProof::kProvisional &&
+      find_quorum(evidence, copies) == QuorumKind::kNone) {
+    std::ranges::for_each(list_absent_replicas(evidence.witness_nodes), declare_destroyed);
+  }
   const QuorumKind quorum = find_quorum(evidence, copies);
   if (quorum == QuorumKind::kNone) return {};
   for (const AbsentWitness& witness : list_absent_witnesses(evidence, copies, quorum, SIZE_MAX)) {

@@ -10,6 +10,7 @@
 #include "base/safety_rules.h"
 #include "control/former_addresses.h"
 #include "control/manager_list.h"
+#include "manager/election.h"
 #include "manager/generation_rule.h"
 #include "manager/graceful_stop.h"
 #include "manager/membership_changes.h"
@@ -110,45 +111,62 @@ void ReplicaDirectory::handle_node_confirmation() {
   if (!find_unconfirmed_node()) run_election_steps();
 }
 
-bool ReplicaDirectory::has_node_with_voters_since(uint64_t round) const {
-  return std::ranges::any_of(supervisors_, [round](const NodeSupervisor& supervisor) {
-    return supervisor.has_voters_since(round);
-  });
-}
-
-AddressSet ReplicaDirectory::get_reverted_hosts() const {
-  AddressSet reverted_hosts = detached_reverted_hosts_;
-  for (const NodeSupervisor& supervisor : supervisors_)
-    supervisor.add_reverted_hosts(reverted_hosts);
-  return reverted_hosts;
+std::vector<std::string> ReplicaDirectory::get_reverted_hosts() const {
+  std::vector<std::string> hosts = keeper_.get_state().reverted_hosts;
+  for (const NodeSupervisor& supervisor : supervisors_) supervisor.add_reverted_hosts(hosts);
+  return hosts;
 }
 
 // A move adds no record to a log, so the copy of an idle node passes although it has lost one. That
-// node then restarts, and refills its lost copies from those that lack the move.
-bool ReplicaDirectory::has_node_with_half_of_copies() const {
-  const AddressSet reverted_hosts = get_reverted_hosts();
-  return std::ranges::any_of(supervisors_, [&](const NodeSupervisor& supervisor) {
-    return supervisor.has_half_of_copies() && (supervisor.has_half_of_trusted_voters() ||
-                                               !supervisor.has_replica_on_hosts(reverted_hosts));
-  });
+// node then restarts, and refills its lost or replaced copies from those that lack the move.
+// verification/succession.pml models this rule.
+ManagerListProof ReplicaDirectory::find_manager_proof(
+    absl::FunctionRef<bool(const NodeSupervisor&)> has_quorum) const {
+  const Membership& membership = keeper_.get_stored_state().membership;
+  ManagerListProof proof = ManagerListProof::kMissing;
+  std::optional<std::vector<std::string>> reverted_hosts;
+  for (NodeId node_id = 0; node_id < supervisors_.size(); ++node_id) {
+    if (!has_quorum(supervisors_[node_id])) continue;
+    if (supervisors_[node_id].has_half_of_trusted_voters()) return ManagerListProof::kComplete;
+    if (proof == ManagerListProof::kProvisional) continue;
+    if (!reverted_hosts) reverted_hosts = get_reverted_hosts();
+    if (!has_used_hosts(node_id, membership.nodes[node_id], membership, *reverted_hosts)) {
+      proof = ManagerListProof::kProvisional;
+    }
+  }
+  return proof;
+}
+
+bool ReplicaDirectory::is_every_node_serving() const {
+  return std::ranges::all_of(supervisors_, &NodeSupervisor::is_serving);
 }
 
 void ReplicaDirectory::update_trusted_voters() {
-  if (!std::ranges::all_of(supervisors_, &NodeSupervisor::is_serving)) return;
-  detached_reverted_hosts_.clear();
+  if (!is_every_node_serving()) return;
+  if (!keeper_.get_state().reverted_hosts.empty()) keeper_.modify_state().reverted_hosts.clear();
   for (NodeSupervisor& supervisor : supervisors_) supervisor.mark_trusted_voters();
 }
 
 Status ReplicaDirectory::check_managers_unreplaced() const {
   if (witnesses_.uses_etcd() || keeper_.get_state().failure_log.get_epoch() == 0 ||
-      has_node_with_half_of_copies()) {
+      is_every_node_serving()) {
     return {};
+  }
+  const ManagerListProof proof = find_manager_proof(&NodeSupervisor::has_half_of_copies);
+  if (proof == ManagerListProof::kComplete) return {};
+  if (proof == ManagerListProof::kProvisional) {
+    const std::vector<std::string_view> addresses = list_absent_replicas(witnesses_.get_nodes());
+    if (addresses.empty()) return {};
+    return make_error(StatusCode::kUnavailable,
+                      "a node does not serve, and an absent replica may show that the managers "
+                      "have been replaced; start the replica, or resume the node: address={}",
+                      addresses.front());
   }
   if (std::ranges::any_of(supervisors_, &NodeSupervisor::has_half_of_copies)) {
     return make_error(StatusCode::kUnavailable,
-                      "each node with half of its copies has a replica on the host of a reverted "
-                      "copy, so the managers may have been replaced; wait until that copy has "
-                      "caught up, or return its current disk: reverted_hosts={}",
+                      "each node with half of its copies has had a replica on the host of a "
+                      "reverted copy, so the managers may have been replaced; wait until every "
+                      "node serves, or return the current disks: reverted_hosts={}",
                       fmt::join(get_reverted_hosts(), ","));
   }
   return make_error(StatusCode::kUnavailable,
@@ -614,7 +632,6 @@ void ReplicaDirectory::close_session(SessionId id) {
   sessions_.erase(id);
   if (replica_index) {
     attached_sessions_.erase({node_id, *replica_index});
-    supervisors_[node_id].add_reverted_hosts(detached_reverted_hosts_);
     supervisors_[node_id].detach_replica(*replica_index, is_member);
   }
   remove_from_poll(id);

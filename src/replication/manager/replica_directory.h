@@ -97,10 +97,11 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
 
   void handle_node_confirmation() override;
   uint64_t get_round() const override { return round_; }
-  bool has_node_with_voters_since(uint64_t round) const override;
-  AddressSet get_reverted_hosts() const;
+  std::vector<std::string> get_reverted_hosts() const;
+  bool is_every_node_serving() const;
   void update_trusted_voters();
-  bool has_node_with_half_of_copies() const override;
+  ManagerListProof find_manager_proof(
+      absl::FunctionRef<bool(const NodeSupervisor&)> has_quorum) const override;
   void announce_round() override;
   void issue_awaited_generation(NodeId node_id, size_t replica_index,
                                 const Report& report) override;
@@ -159,8 +160,6 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   std::deque<NodeSupervisor> supervisors_;
   size_t replica_count_ = 0;
   bool is_stopping_ = false;
-  // The hosts of the reverted copies that have detached since every node last served.
-  AddressSet detached_reverted_hosts_;
 
   SessionId next_session_id_ = 0;
   std::map<SessionId, Session> sessions_;

@@ -41,6 +41,10 @@ class MissedMarkerTest : public TestCluster {
     increment_counter();
     world_.run_for(3s);
     world_.get_network().partition_hosts(get_replica(0).address, get_manager().address);
+    expect_commit_after_marker(900ms);
+  }
+
+  void expect_commit_after_marker(Duration timeout) {
     const FailureEpoch old_epoch = get_failure_epoch();
     SimulatedProcess tool_process(world_, "tool");
     MessageChannel tool([](ByteView) { return true; }, [] {});
@@ -49,7 +53,7 @@ class MissedMarkerTest : public TestCluster {
         Hello{.cluster_id = config_.cluster_id, .purpose = ConnectionPurpose::kAdministration});
     tool.send(AppendMarker{});
     wait_until([&] { return coordinator_->get_failure_epoch() > old_epoch; });
-    EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1), {.timeout = 900ms}).committed);
+    EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1), {.timeout = timeout}).committed);
     EXPECT_EQ(get_failure_epoch(), old_epoch + 1);
   }
 };
@@ -60,6 +64,12 @@ TEST_F(MissedMarkerTest, PrimaryGetsItFromAFollower) {
 
 TEST_F(MissedMarkerTest, SoleReplicaGetsItFromAnotherNode) {
   expect_service_without_a_manager_link(1, 2);
+}
+
+// The first request goes to the node's own replica after 100 ms.
+TEST_F(MissedMarkerTest, SoleReplicaSendsItsSecondRequestToAnotherNode) {
+  expect_service_without_a_manager_link(1, 2);
+  for (int index = 0; index < 10; ++index) expect_commit_after_marker(290ms);
 }
 
 TEST_F(LostMarkerTest, FalseEpochAddsABoundedNumberOfMarkers) {

@@ -368,6 +368,110 @@ TEST_F(SingleConfigurationTest, RevertedCopyProvesNoManagerCurrent) {
   EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies) << get_node_status().wait_reason;
 }
 
+// The former manager and replica 0 of each node keep running behind a partition.
+class RevertedHostTest : public SingleConfigurationTest {
+ protected:
+  // Moves replica 1 of the last node to the host of replica 1 of the node before it.
+  void start_with_shared_host(NodeId node_count) {
+    start_cluster(3, node_count);
+    const NodeId node_id = node_count - 1;
+    for (NodeId index = 0; index < node_id; ++index) {
+      reverted_replicas_.push_back(&get_replica(1, index));
+    }
+    TestMachine& replica = add_machine(fmt::format("node{}-1:2", node_id - 1), node_id);
+    reverted_replicas_.push_back(&replica);
+    std::string& address = config_.nodes[node_id].replicas[1].address;
+    ASSERT_EQ(execute_request(ReplaceReplica{node_id, address, {replica.address}}).message(), "");
+    address = replica.address;
+    start_machine(replica);
+    wait_until_healthy();
+    world_.run_for(3s);
+  }
+
+  // Node 1 stays idle. Afterwards, replica 1 of each node is reverted and replica 2 is empty. They
+  // are stopped.
+  void lose_move_and_update() {
+    Snapshots old_disks;
+    for (TestMachine* replica : reverted_replicas_)
+      old_disks.push_back(replica->disk.take_snapshot());
+    Machines survivors = {&get_manager()};
+    std::vector<TestMachine*> lost_machines = reverted_replicas_;
+    for (NodeId node_id = 0; node_id < config_.nodes.size(); ++node_id) {
+      if (node_id != 1) increment_counter(node_id);
+      survivors.push_back(&get_replica(0, node_id));
+      lost_machines.push_back(&get_replica(2, node_id));
+    }
+    world_.run_for(3s);
+    const ClusterConfig old_config = config_;
+    const Machines majority(lost_machines.begin(), lost_machines.end());
+    partition_machines(survivors, majority);
+    TestMachine& manager = *lost_machines.emplace_back(&move_manager(majority));
+    partition_machines(survivors, {&manager});
+    for (const TestMachine* machine : survivors) {
+      world_.get_network().partition_hosts(client_process_.get_host_name(), machine->address);
+    }
+    start_machine(manager);
+    replace_client();
+    increment_counter();
+    world_.run_for(10s);
+    config_ = old_config;
+    for (TestMachine* machine : lost_machines) {
+      world_.get_network().reset_connections(machine->address);
+      machine->kill();
+      machine->disk.restore_snapshot();
+    }
+    world_.get_network().reset_connections(client_process_.get_host_name());
+    replace_client();
+    for (size_t index = 0; index < old_disks.size(); ++index) {
+      reverted_replicas_[index]->disk.restore_snapshot(old_disks[index]);
+    }
+    world_.get_network().heal_partitions();
+  }
+
+  // Node 0 starts last, when node 1 has voters.
+  void expect_node_zero_to_wait() {
+    for (TestMachine* replica : {reverted_replicas_[1], &get_replica(2, 1)})
+      start_machine(*replica);
+    ASSERT_TRUE(becomes_voter(get_replica(2, 1)));
+    for (const size_t index : {1, 2}) start_machine(get_replica(index));
+    EXPECT_FALSE(becomes_voter(get_replica(1)));
+    EXPECT_FALSE(execute(Minitransaction().read(0, 0, 1), {.timeout = 2s}).committed);
+  }
+
+  std::vector<TestMachine*> reverted_replicas_;
+};
+
+TEST_F(RevertedHostTest, VotersOnARevertedHostProveNoManagerCurrent) {
+  start_with_shared_host(2);
+  lose_move_and_update();
+  expect_node_zero_to_wait();
+}
+
+// Only the replica of node 2 shows that the host of node 1 is reverted.
+TEST_F(RevertedHostTest, ProofWaitsForTheLastRegistration) {
+  start_with_shared_host(3);
+  lose_move_and_update();
+  expect_node_zero_to_wait();
+  for (TestMachine* replica : {reverted_replicas_[2], &get_replica(2, 2)}) start_machine(*replica);
+  EXPECT_FALSE(becomes_voter(get_replica(1)));
+}
+
+TEST_F(SingleConfigurationTest, ResumeNamesAnAbsentReplicaOfAnotherNodeAfterARestart) {
+  start_cluster(3, 2);
+  increment_counter();
+  for (TestMachine* machine :
+       {&get_replica(1), &get_replica(2), &get_replica(2, 1), &get_manager()}) {
+    machine->kill();
+  }
+  start_machine(get_manager());
+  for (const size_t index : {1, 2}) restart_on_snapshot(get_replica(index), {});
+  wait_until_operator_is_needed();
+  EXPECT_FALSE(resume_without({&get_replica(1), &get_replica(2)}).ok());
+  EXPECT_THAT(get_node_status().resume_addresses, testing::Contains(get_replica(2, 1).address));
+  expect_resume({&get_replica(1), &get_replica(2), &get_replica(2, 1)});
+  EXPECT_EQ(read_counter(), 1);
+}
+
 TEST_F(SingleConfigurationTest, VotersOfAnotherNodeProveTheManagersCurrent) {
   start_cluster(3, 2);
   increment_counter();

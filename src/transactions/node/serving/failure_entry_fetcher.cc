@@ -20,13 +20,17 @@ void FailureEntryFetcher::stop_requests() {
   channels_.clear();
 }
 
-// The node's own replicas come first, the usual primary last among them, and then random ones.
+// The node's own replicas come first, the usual primary last among them, and then random ones of
+// the other nodes.
 void FailureEntryFetcher::send_request() {
   const std::vector<NodeConfig>& nodes = links_.get_nodes();
   if (node_id_ >= nodes.size()) return;
   const size_t request_index = channels_.size();
   const bool is_own = request_index < nodes[node_id_].replicas.size();
-  const NodeId node_id = is_own ? node_id_ : scheduler_.generate_random() % nodes.size();
+  NodeId node_id = node_id_;
+  if (!is_own && nodes.size() > 1) {
+    node_id = (node_id_ + 1 + scheduler_.generate_random() % (nodes.size() - 1)) % nodes.size();
+  }
   const std::vector<ReplicaConfig>& replicas = nodes[node_id].replicas;
   const size_t index =
       is_own ? replicas.size() - 1 - request_index : scheduler_.generate_random() % replicas.size();
