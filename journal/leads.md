@@ -28,6 +28,8 @@ Suspected bugs, and whether a test reproduced them.
 | A transient read error duplicates the sequence of a log segment. | Reproduced | [SW4](bugs/SW4.md) |
 | A damaged `log.confirmation` beside a recycled segment makes a replica refuse an intact log. | Reproduced | [SW5](bugs/SW5.md) |
 | The `cluster.toml.lock` of a killed editor blocks the other members of a group. | Reproduced | [SW6](bugs/SW6.md) |
+| `down` hides a failed stop. | Reproduced | [UW2](bugs/UW2.md) |
+| A hung read during the verification of a stop blocks its timeout. | Harmless, by reading | [UW2](bugs/UW2.md) |
 | The rename of a journal's link races with a copy of a running follower's directory. | Harmless, by reading | The copy can lack the link, and then counts as damaged; `test_damaged_journal_is_reported_and_loses_nothing` has that state. With two names, a start takes the later. |
 | Healthy nodes fail over 8 s after another host's disk freezes. | An artifact of the test | Its loopback hosts shared one proxy, which blocked in `lseek` on the frozen disk. With one proxy per host there was no election. |
 | A replaced manager leads after a restore of etcd. | Reproduced, without harm | It led while no current server ran, elected nothing, and yielded at their start. |
@@ -96,9 +98,7 @@ An independent model-run test of the operator's tools saw these on real processe
 Tests of the latest fixes left these from reading the code. They are undecided.
 
 - A replacement that restarts during its catch-up, beside an absent replica, might wait.
-- A hung read during the verification of a stop blocks the event loop, so its timeout and a second signal might not act.
 - An error while sealing or reading a journal's mirror might fail a recovery whose link is intact.
 - The identifier of [OP9](bugs/OP9.md) might refuse a backup of 0.2.1 whose nodes have different failure logs.
-- `down` does not learn a server's exit code, and so might hide a failed stop.
 - An `exec` during an outage might leave `ENOLCK` on the locks that survive it.
 - A replaced replica was still running at the end of one recorded history with two replicas and a sole manager that was emptied 13 times.

@@ -187,7 +187,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [CZ2](CZ2.md) | a graceful stop discarded the only copy of a removed file |
 | [LZ6](LZ6.md) | a graceful stop discarded the only copy of a truncated or replaced file |
 | [TW1](TW1.md) | a slow read of the log ended a stop before its verification |
-| [TW2](TW2.md) | a proxy that stops before its followers leaves its journals (*open*) |
+| [TW2](TW2.md) | a proxy that stops before its followers leaves its journals |
 | [TW3](TW3.md) | a sole replica on a full disk exited without verifying its files |
 | [TW4](TW4.md) | a killed export left a partial node that counted as finished |
 | [SW3](SW3.md) | an import wrote to `log.tail` before its manifest had committed |
@@ -276,7 +276,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [UW1](UW1.md) | a replacement, or the order of registrations, hid a reverted host |
 | [MARK2](MARK2.md) | a primary without a manager asked itself for a backup's marker |
 | [SIM8](SIM8.md) | the simulator's operator waited for managers that had no majority |
-| [UW2](UW2.md) | a stop on a stalled disk skips the verification (*open*) |
+| [UW2](UW2.md) | a stop on a stalled disk skips the verification |
 | [UW3](UW3.md) | a mount's guards block the passing of descriptors |
 | [KZ2](KZ2.md) | a replaced sole manager confirmed its old membership |
 | [OZ5](OZ5.md) | `status --check` passed although no standby manager reached a replica |

@@ -11,7 +11,6 @@ from pathlib import Path
 
 import pytest
 from counter_load import CounterLoad
-from known_bugs import expect_known_bug
 from local_cluster import is_process_running, kill_process, run_minitx, run_program, wait_until
 from loopback_hosts import reserve_hosts
 from salvaged_clusters import salvage_cluster
@@ -219,19 +218,37 @@ def test_mirror_stays_as_long_as_a_directory_links_its_file(cluster):
     assert path.samefile(link) and mirror_path.name == f"{path.name}.mirror"
 
 
-def test_proxy_that_stops_before_its_followers_leaves_no_journal(cluster):
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_proxy_that_stops_before_its_followers_leaves_no_journal(cluster, signal_number):
     proxy_pid = cluster.find_proxy_pid()
     with contextlib.ExitStack() as stack:
         # A running follower may remove its link before the proxy has counted the links.
         for follower in cluster.get_replicas(0, "follower"):
             os.kill(follower["pid"], signal.SIGSTOP)
             stack.callback(os.kill, follower["pid"], signal.SIGCONT)
-        os.kill(proxy_pid, signal.SIGTERM)
-        wait_until(lambda: not is_process_running(proxy_pid), "the proxy's exit")
+        kill_process(proxy_pid, signal_number)
     cluster.stop()
     assert not list(cluster.directory.glob("*/host.journal*"))
-    with expect_known_bug("TW2"):
-        assert not list(cluster.directory.glob("host.journal-*"))
+    assert not list(cluster.directory.glob("host.journal-*"))
+
+
+def list_journal_files(cluster):
+    """Omits the mirrors."""
+    return [path for path in cluster.directory.glob("host.journal-*") if path.suffix != ".mirror"]
+
+
+def test_deletion_of_the_files_of_a_killed_proxy_keeps_their_mirrors(cluster):
+    _, _, expected_counter = crash_after_journaled_updates(cluster)
+    for path in list_journal_files(cluster):
+        path.unlink()
+    mirror_paths = list(cluster.directory.glob("host.journal-*"))
+    cluster.start()
+    assert read_counter(cluster) == expected_counter
+    # The new proxy ends the earlier files when it creates its own. A follower that has not
+    # restarted by then may need a mirror.
+    wait_for_journals(cluster)
+    cluster.stop()
+    assert mirror_paths and all(path.exists() for path in mirror_paths)
 
 
 def test_old_copy_of_an_idle_follower_overwrites_no_journal(cluster, tmp_path):

@@ -4,10 +4,11 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
-from local_cluster import wait_until
+from local_cluster import MINITX, wait_until
 from loopback_hosts import reserve_hosts
 
 MAX_REWRITE_SECONDS = 60.0
@@ -98,3 +99,28 @@ def test_down_lets_a_sole_replica_verify_its_files_beyond_the_timeout(start_clus
     assert "SIGKILL" not in result.stderr
     cluster.start()
     assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT])
+def test_down_fails_if_a_stop_does_not_complete(start_cluster, signal_number):
+    cluster = start_cluster(node_count=1, replica_count=3)
+    cluster.wait_until_healthy()
+    pids = [replica["pid"] for replica in cluster.get_replicas(0)]
+    pid = pids.pop(1)
+    pids += [manager["pid"] for manager in cluster.get_status()["managers"]]
+    command = [MINITX, "down", "--dir", cluster.directory, "--node", "0", "--replica", "1"]
+    lock_path = cluster.directory / "node-0-1.lock"
+    with contextlib.ExitStack() as stack:
+        # The replica then waits for its permission to exit.
+        for paused_pid in pids:
+            os.kill(paused_pid, signal.SIGSTOP)
+            stack.callback(os.kill, paused_pid, signal.SIGCONT)
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as down:
+            wait_until(lambda: lock_path.stat().st_size or down.poll() is not None, "the stop")
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+            assert "the graceful stop failed for node 0 replica 1" in down.stderr.read()
+    assert down.returncode == 1
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.stop()

@@ -472,12 +472,14 @@ class LinuxDisk final : public Disk, private EventLoop::CompletionQueue {
 // The parts of a SharedFile that outlive its LinuxFile.
 class SharedFileResources : private EventLoop::CompletionQueue {
  protected:
-  SharedFileResources(EventLoop& loop, int descriptor) : loop_(loop) {
+  SharedFileResources(EventLoop& loop, int descriptor)
+      : locked_descriptor_(descriptor), loop_(loop) {
     if (auto ring = WriteRing::create(loop, descriptor); ring.ok()) own_ring_ = *std::move(ring);
     loop_.add_completion_queue(*this);
   }
   ~SharedFileResources() override { loop_.remove_completion_queue(*this); }
 
+  const int locked_descriptor_;
   std::unique_ptr<WriteRing> own_ring_;  // May be null.
 
  private:
@@ -493,6 +495,7 @@ struct SharedFileDescriptors {
   FileDescriptor mirror;
 };
 
+// Holds an exclusive lock on its file from before the first write until it ends.
 class SharedFile final : private SharedFileResources, public LinuxFile {
  public:
   SharedFile(EventLoop& loop, WorkerPool& pool, DescriptorReserve& reserve, const std::string& path,
@@ -503,7 +506,11 @@ class SharedFile final : private SharedFileResources, public LinuxFile {
         mirror_(loop, pool, reserve, own_ring_.get(), nullptr, path + kMirrorSuffix,
                 std::move(descriptors.mirror), 0),
         on_ended_(std::move(on_ended)) {}
-  ~SharedFile() override { on_ended_(); }
+  // Either the factory's count of the links, or remove_unused_shared_files, sees the file unused.
+  ~SharedFile() override {
+    flock(locked_descriptor_, LOCK_UN);
+    on_ended_();
+  }
 
   bool is_truncated_externally() const override {
     return LinuxFile::is_truncated_externally() || mirror_.is_truncated_externally();
@@ -528,10 +535,9 @@ class SharedFile final : private SharedFileResources, public LinuxFile {
 // Removes a shared file and its mirror, and returns true, unless a data directory links the file.
 bool remove_if_unlinked(const std::string& path) {
   struct stat attributes {};
-  if (lstat(path.c_str(), &attributes) == 0 && S_ISREG(attributes.st_mode) &&
-      attributes.st_nlink > 1) {
-    return false;
-  }
+  // The links of a file that an operator has deleted cannot be counted, and may need the mirror.
+  if (lstat(path.c_str(), &attributes) != 0) return true;
+  if (S_ISREG(attributes.st_mode) && attributes.st_nlink > 1) return false;
   unlink((path + kMirrorSuffix).c_str());
   unlink(path.c_str());
   return true;
@@ -573,7 +579,7 @@ class LinuxSharedFileFactory final : public SharedFileFactory {
     const std::string name = path_prefix.filename().native() + suffix;
     constexpr int kFlags = O_RDWR | O_CREAT | O_EXCL | O_DIRECT;
     descriptors.file = FileDescriptor(open_path(name, kFlags, 0600, parent.get()));
-    if (descriptors.file.is_open()) {
+    if (descriptors.file.is_open() && flock(descriptors.file.get(), LOCK_EX) == 0) {
       descriptors.mirror =
           FileDescriptor(open_path(name + kMirrorSuffix, kFlags, 0600, parent.get()));
     }
@@ -636,6 +642,23 @@ StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& di
 
 std::unique_ptr<SharedFileFactory> create_shared_file_factory(EventLoop& loop) {
   return std::make_unique<LinuxSharedFileFactory>(loop);
+}
+
+void remove_unused_shared_files(const std::string& path_prefix) {
+  const StatusOr<FileDescriptor> parent =
+      open_own_file(AT_FDCWD, get_parent_directory(path_prefix), O_RDONLY | O_DIRECTORY);
+  if (!parent.ok()) return;
+  const StatusOr<std::vector<std::string>> paths = list_paths(*parent, path_prefix);
+  if (!paths.ok()) return;
+  for (const std::string& path : *paths) {
+    if (path.ends_with(kMirrorSuffix)) continue;
+    const StatusOr<FileDescriptor> file = open_own_file(AT_FDCWD, path, O_RDONLY | O_NONBLOCK);
+    // An empty file may be about to get its lock.
+    if (file.ok() && lseek(file->get(), 0, SEEK_END) > 0 &&
+        flock(file->get(), LOCK_SH | LOCK_NB) == 0) {
+      remove_if_unlinked(path);
+    }
+  }
 }
 
 }  // namespace minitx

@@ -25,5 +25,8 @@ StatusOr<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& di
 
 // The factory refuses a directory that another user owns. `loop` must outlive it.
 std::unique_ptr<SharedFileFactory> create_shared_file_factory(EventLoop& loop);
+// Removes the shared files of this user, and their mirrors, whose paths start with `path_prefix`,
+// unless a data directory links them or a factory has not ended them. Blocks.
+void remove_unused_shared_files(const std::string& path_prefix);
 
 }  // namespace minitx

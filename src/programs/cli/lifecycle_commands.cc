@@ -1,4 +1,6 @@
 // minitx up, down and format: act on the processes of this machine.
+#include <fmt/format.h>
+
 #include <csignal>
 #include <filesystem>
 
@@ -124,15 +126,30 @@ Status check_processes_without_lock_file(std::span<const ClusterProcess> process
   return {};
 }
 
+Status check_graceful_stops(std::span<const ClusterProcess> processes) {
+  std::vector<std::string> names;
+  for (const ClusterProcess& process : processes) {
+    if (is_stop_incomplete(process)) names.push_back(process.get_name());
+  }
+  if (names.empty()) return {};
+  return make_error(StatusCode::kUnavailable,
+                    "the graceful stop failed for {}, so early results may be rolled back; the "
+                    "server's log has the cause",
+                    fmt::join(names, ", "));
+}
+
 Status run_down(const LifecycleOptions& options) {
   MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
   MINITX_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_data_root(config));
   MINITX_ASSIGN_OR_RETURN(const auto processes, select_local_processes(config, options.filter));
+  std::vector<ClusterProcess> running_processes = processes;
+  std::erase_if(running_processes, [](const auto& process) { return !find_process_id(process); });
   MINITX_ASSIGN_OR_RETURN(
       const size_t count,
       stop_local_processes(config, processes, options.should_kill ? SIGKILL : SIGTERM,
                            options.timeout));
   fmt::print("stopped {}\n", format_count(count, "process"));
+  if (!options.should_kill) MINITX_RETURN_IF_ERROR(check_graceful_stops(running_processes));
   return check_processes_without_lock_file(processes);
 }
 

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <cerrno>
+#include <tuple>
 
 #include "base/errors.h"
 #include "config/files.h"
@@ -108,6 +109,17 @@ off_t find_stop_count(const ClusterProcess& process) {
   const FileDescriptor file(open_path(get_lock_path(process), O_RDONLY | O_NONBLOCK));
   const std::optional<struct flock> lock = find_lock(file, F_RDLCK, kStopLockOffset, 1);
   return lock ? lock->l_len : 0;
+}
+
+void set_stop_incomplete(const FileDescriptor& process_lock, bool is_incomplete) {
+  // A file of any other size has another program's data.
+  if (lseek(process_lock.get(), 0, SEEK_END) != (is_incomplete ? 0 : 1)) return;
+  std::ignore = ftruncate(process_lock.get(), is_incomplete ? 1 : 0);
+}
+
+bool is_stop_incomplete(const ClusterProcess& process) {
+  struct stat attributes {};
+  return stat(get_lock_path(process).c_str(), &attributes) == 0 && attributes.st_size == 1;
 }
 
 StatusOr<FileDescriptor> open_process(const ClusterConfig& config, const ClusterProcess& process) {

@@ -127,12 +127,13 @@ void ReplicaCore::schedule_exit_timeout() {
   };
   stop_timer_.start_after(options_.stop_timeout, [=, this, position = get_repair_position()] {
     const Storage& storage = copy_.get_storage();
-    // A full or stalled disk may recover, but the memory of a sole replica does not.
+    // A full or stalled disk may recover, but the memory of a sole replica does not, so that
+    // exits only with files that it has read back intact.
     const bool holds_only_copy =
-        is_sole_replica(config_, node_id_) && copy_.is_loaded() && !copy_.is_damaged() &&
-        (storage.get_statistics().damaged_chunk_count > 0 || copy_.get_log().is_damaged());
-    if (storage.is_repairing() &&
-        (holds_only_copy || (copy_.is_disk_healthy() && get_repair_position() != position))) {
+        is_sole_replica(config_, node_id_) && copy_.is_loaded() && !copy_.is_damaged();
+    const bool is_progressing = copy_.is_disk_healthy() && get_repair_position() != position;
+    if (holds_only_copy ? storage.awaits_verification() || storage.is_repairing()
+                        : storage.is_repairing() && is_progressing) {
       return schedule_exit_timeout();
     }
     has_stop_timed_out_ = true;

@@ -29,6 +29,7 @@ class CheckpointWriter {
   bool is_repairing() const { return is_requested_ || is_request_running_ || log_.is_damaged(); }
   void expedite_repair();
   bool is_running() const { return phase_ != Phase::kIdle; }
+  bool is_committing() const { return phase_ == Phase::kCommitting; }
   // Returns whether updates must wait for the running checkpoint, to bound the time of a restart.
   bool is_blocking_updates() const { return is_running() && is_replay_too_long(); }
   bool is_replay_too_long() const {

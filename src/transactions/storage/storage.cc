@@ -120,6 +120,7 @@ void Storage::begin_exclusive_operation(StorageCallback callback) {
   file_check_timer_.cancel();
   persisted_lsn_ = 0;
   verification_ = Verification::kNotStarted;
+  is_verifying_only_copy_ = false;
   verified_checkpoint_lsn_.reset();
   verification_queue_.reset();
   scrubber_.reset();
@@ -493,6 +494,7 @@ bool Storage::is_extent_file_too_short() const {
 bool Storage::verify_files(bool is_only_copy) {
   // A restart discards a staged import.
   if (is_import_staged()) return true;
+  is_verifying_only_copy_ = is_only_copy;
   if (verification_ == Verification::kNotStarted) {
     verification_ = Verification::kRunning;
     verification_queue_ = std::make_unique<DiskQueue>(context_);
@@ -520,6 +522,12 @@ bool Storage::verify_files(bool is_only_copy) {
     scrubber_->start_full_pass();
   }
   return true;
+}
+
+bool Storage::awaits_verification() const {
+  // Until its manifest is durable, a restart may need the checkpoint before the verified one.
+  return !is_import_staged() &&
+         (verified_checkpoint_lsn_ != get_checkpoint_lsn() || writer_->is_committing());
 }
 
 void Storage::start_eviction() {
@@ -629,7 +637,8 @@ std::unique_ptr<CheckpointExport> Storage::export_checkpoint() {
 }
 
 bool Storage::is_repairing() const {
-  return writer_ != nullptr && (writer_->is_repairing() || scrubber_->is_in_full_pass());
+  return writer_ != nullptr && (writer_->is_repairing() || scrubber_->is_in_full_pass() ||
+                                (is_verifying_only_copy_ && awaits_verification()));
 }
 
 void Storage::expedite_repair() { writer_->expedite_repair(); }

@@ -138,7 +138,8 @@ class Storage {
   std::unique_ptr<CheckpointExport> export_checkpoint();
 
   // Returns whether damage that a CheckpointExport, a LogReader or the scrubber has found is being
-  // repaired from memory, by a checkpoint. Start no export meanwhile.
+  // repaired from memory, by a checkpoint, or whether verify_files may still find damage in the
+  // only copy. Start no export meanwhile.
   bool is_repairing() const;
   // Returns whether a chunk has recently been damaged again after its repair.
   bool has_failed_repair() const {
@@ -151,6 +152,8 @@ class Storage {
   // extents are read only if `is_only_copy`, or if their file is too short. Returns whether that
   // has ended or is_repairing(); otherwise, call it again after the next storage progress. Blocks.
   bool verify_files(bool is_only_copy);
+  // Returns whether verify_files has a step left that it has not started.
+  bool awaits_verification() const;
 
  private:
   // Destroys every component but the log and the metadata file.
@@ -223,6 +226,7 @@ class Storage {
   // The progress of verify_files since the last exclusive operation.
   enum class Verification : uint8_t { kNotStarted, kRunning, kFinished };
   Verification verification_ = Verification::kNotStarted;
+  bool is_verifying_only_copy_ = false;
   std::optional<Lsn> verified_checkpoint_lsn_;
   std::unique_ptr<DiskQueue> verification_queue_;
 };

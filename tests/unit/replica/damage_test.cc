@@ -553,6 +553,60 @@ TEST_F(DamageTest, UnsyncedUpdateOnAFullDiskSkipsNoVerification) {
   expect_intact_directory(machine);
 }
 
+// The parameter is the prefix of the names of the damaged files.
+class UnverifiedStopTest : public DamageTest, public testing::WithParamInterface<const char*> {
+ protected:
+  void expect_stop_after_disk_recovery(TestMachine& machine) {
+    world_.run_for(3 * replica_options_.stop_timeout);
+    ASSERT_FALSE(has_stopped_);
+    // A second signal would otherwise end the process.
+    EXPECT_THAT(machine.get_status().problem, testing::EndsWith(kRepairProblem));
+    machine.disk.set_stalled(false);
+    wait_until([&] { return has_stopped_; });
+    expect_intact_directory(machine);
+  }
+
+  bool has_stopped_ = false;
+};
+INSTANTIATE_TEST_SUITE_P(Files, UnverifiedStopTest, testing::Values("log-", "extents"));
+
+TEST_P(UnverifiedStopTest, StalledWriteOfTheMetadataSkipsNoVerification) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  increment_counter();
+  machine.disk.set_stalled(true);
+  // The periodic store of the metadata hangs.
+  world_.run_for(replica_options_.storage.scrub_interval);
+  damage_files(machine, GetParam());
+  machine.replica->stop([&] { has_stopped_ = true; });
+  expect_stop_after_disk_recovery(machine);
+}
+
+TEST_P(UnverifiedStopTest, PauseBeforeTheHandOverSkipsNoVerification) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  machine.disk.set_stalled(true);
+  ASSERT_FALSE(execute(Minitransaction().add(0, 8, 1), {.timeout = 100ms}).committed);
+  damage_files(machine, GetParam());
+  machine.replica->stop([&] { has_stopped_ = true; });
+  machine.process->pause();
+  world_.run_for(2 * replica_options_.stop_timeout);
+  machine.process->resume();
+  expect_stop_after_disk_recovery(machine);
+}
+
+TEST_F(DamageTest, SoleReplicaWithIntactFilesExitsOnAFullDisk) {
+  start_loaded_cluster(1);
+  TestMachine& machine = get_replica(0);
+  machine.disk.set_full(true);
+  const Minitransaction update = Minitransaction().write(0, 64, Bytes(kNodeBytes - 64, 'x'));
+  ASSERT_FALSE(execute(update, {.timeout = 1s}).committed);
+  bool has_stopped = false;
+  machine.replica->stop([&] { has_stopped = true; });
+  wait_until([&] { return has_stopped; });
+  EXPECT_TRUE(machine.replica->has_stop_timed_out());
+}
+
 TEST_F(DamageTest, SoleReplicaDoesNotExitWhileAFullDiskBlocksItsRepair) {
   start_loaded_cluster(1);
   TestMachine& machine = get_replica(0);
