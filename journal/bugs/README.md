@@ -272,7 +272,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [RW1](RW1.md) | the manager forgot a reverted host once it was stopped |
 | [RW2](RW2.md) | one reverted follower left no node a complete survivor |
 | [RW3](RW3.md) | one reverted follower blocked `add-nodes` |
-| [RW4](RW4.md) | an empty start right after a power failure took the vote from the real directory (*open*) |
+| [RW4](RW4.md) | an empty start right after a power failure took the vote from the real directory |
 | [UW1](UW1.md) | a replacement, or the order of registrations, hid a reverted host |
 | [MARK2](MARK2.md) | a primary without a manager asked itself for a backup's marker |
 | [SIM8](SIM8.md) | the simulator's operator waited for managers that had no majority |

@@ -481,21 +481,34 @@ void ReplicaDirectory::assign_generation(SessionId id, size_t replica_index) {
       choose_admission(latest, report, has_rival,
                        supervisor != nullptr ? detector_.get_watermark(node_id, replica_index) : 0);
   if (is_unknown_voter || admission == ReplicaAdmission::kSuperseded) return;
-  const bool displaces_process =
-      has_rival && !sessions_.at(attached_sessions_.at({node_id, replica_index})).awaits_generation;
-  // A paused replica stays attached for seconds. Only the attachment starts a round, which it
-  // misses.
-  const uint64_t required_round = displaces_process ? 0 : round_ + 1;
   if (admission == ReplicaAdmission::kLatestProcess) {
     session.generation = latest;
-  } else if (admission == ReplicaAdmission::kNewDirectory && supervisor != nullptr &&
-             !supervisor->may_supersede_directory(replica_index, session.registration->address,
-                                                  required_round)) {
-    session.awaits_generation = !displaces_process;
-  } else {
-    session.generation = issue_generation(node_id, replica_index, report,
-                                          admission == ReplicaAdmission::kNewDirectory, keeper_);
+    return;
   }
+  const bool is_new_directory = admission == ReplicaAdmission::kNewDirectory;
+  if (is_new_directory && supervisor != nullptr) {
+    Session* rival =
+        has_rival ? &sessions_.at(attached_sessions_.at({node_id, replica_index})) : nullptr;
+    const bool displaces_process = has_rival && !rival->awaits_generation;
+    // A paused replica stays attached for seconds, but misses a new round. The attachment starts
+    // one. A process that would displace another is not attached, and registers again.
+    const uint64_t required_round =
+        displaces_process ? start_displacement_round(*rival, report.process_id) : round_ + 1;
+    if (!supervisor->may_supersede_directory(replica_index, session.registration->address,
+                                             required_round)) {
+      session.awaits_generation = !displaces_process;
+      return;
+    }
+  }
+  session.generation = issue_generation(node_id, replica_index, report, is_new_directory, keeper_);
+}
+
+uint64_t ReplicaDirectory::start_displacement_round(Session& rival, uint64_t process_id) {
+  if (std::exchange(rival.displacing_process_id, process_id) != process_id) {
+    rival.displacement_round = ++round_;
+    supervisors_[rival.hello.node_id].send_ballots();
+  }
+  return rival.displacement_round;
 }
 
 void ReplicaDirectory::issue_awaited_generation(NodeId node_id, size_t replica_index,

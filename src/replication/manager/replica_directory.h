@@ -87,6 +87,10 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
     // The latest report, while the session is not attached.
     std::optional<Report> report;
     uint64_t returned_round = 0;
+    // The last process on a new directory that has registered at this session's address, and the
+    // round that started then.
+    uint64_t displacing_process_id = 0;
+    uint64_t displacement_round = 0;
     // Set once the session is attached to its node's supervisor.
     std::optional<size_t> replica_index;
     ClientPoller::PeerId poll_peer_id = 0;
@@ -126,6 +130,8 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   void close_superseded_sessions(SessionId id, const Report& report);
   // Precondition: the session has a report, and is not attached.
   void assign_generation(SessionId id, size_t replica_index);
+  // Returns a round that has started since `process_id` first registered in place of `rival`.
+  uint64_t start_displacement_round(Session& rival, uint64_t process_id);
   bool is_superseded(const Session& session, size_t replica_index) const;
   void answer_stopping_replica(Session& session);
   // Refuses the replica, and returns false, unless `status` is ok.

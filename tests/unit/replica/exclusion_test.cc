@@ -113,8 +113,17 @@ TEST_F(ExclusionTest, StartWithoutADiskAfterAPowerFailureNeedsNoPausedReplica) {
   start_machine(get_replica(1));
   world_.run_for(10s);
   restart_on_snapshot(get_replica(1), current_disk);
-  const bool is_committed = execute(Minitransaction().add(0, 0, 1), {.timeout = 20s}).committed;
-  EXPECT_KNOWN_BUG("RW4", EXPECT_TRUE(is_committed));
+  EXPECT_TRUE(execute(Minitransaction().add(0, 0, 1), {.timeout = 20s}).committed);
+}
+
+TEST_F(ExclusionTest, NewDirectoryAfterAPowerFailureWaitsForNoSessionTimeout) {
+  start_cluster(3);
+  increment_counter();
+  get_replica(1).lose_power();
+  const WorldTime start_time = world_.get_time();
+  restart_on_snapshot(get_replica(1), {});
+  wait_until([&] { return is_voter(get_replica(1).get_status()); });
+  EXPECT_LT(world_.get_time() - start_time, 1s);
 }
 
 TEST_F(ExclusionTest, NodeIsAddedBesideARevertedFollowerThatCannotCatchUp) {

@@ -555,7 +555,8 @@ SAFETY_RULE_TEST_F(DelayedRegistrationTest, DeadProcessDoesNotSupersedeItsSucces
   record_registration();
   restart_replica();
   count_superseded_messages();
-  expect_no_lost_vote(/*answers_probe=*/false);
+  // Its directory generation is outdated, so its first registration only starts a round.
+  for (int index = 0; index < 2; ++index) expect_no_lost_vote(/*answers_probe=*/false);
 }
 
 // Translates one address, like the name server of a host.
