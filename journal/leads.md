@@ -73,7 +73,6 @@ Independent model-run tests also reported these from reading the code. They are 
 - An election might wait for a stalled disk's sync of a generation although another candidate needs none. One of 12 trials still ended in the wait of [RZ1](bugs/RZ1.md).
 - `sendfile` beside truncations and `fallocate` stalls the file's calls for 2 s.
 - Any `ulimit -v` caps `max_buffer_bytes`, which might void the workarounds of PASS3 and PX7.
-- Beside clients, a racing update might hide a wrong count from the first scan of `fs check`, which then takes no snapshot.
 - A salvage's chunk repair might fail for ever if two replicas have the same last chunk damaged, and their checkpoints straddle an `enlarge`.
 - Of two concurrent exports, one might delete a node that the other has just reported as finished.
 - A restarted sole replica might exit if `extents` is removed while it loads, although its descriptor could still read everything.

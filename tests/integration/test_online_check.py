@@ -7,9 +7,11 @@ import signal
 import subprocess
 
 from local_cluster import MINITX, kill_process, run_minitx, wait_until
+from mounts import make_directory_on_node, mount_file_system, repeat_in_background, requires_fuse
 
 GROUP_BYTES = 4 << 20
 INODE_TABLE_OFFSET = 4096
+INODE_BYTES = 256
 LINK_COUNT_OFFSET = 8
 # The last state records of a group. The benchmark opens and locks no file, so they stay unused.
 STATE_BITMAP_OFFSET = 768 + 51
@@ -54,6 +56,32 @@ def test_check_under_load_reports_exactly_the_damage(cluster, tmp_path):
         cluster.run("backup", "--output", tmp_path / "backup")
     result = run_minitx("fs", "check", "--backup", tmp_path / "backup", "--json", check=False)
     assert json.loads(result.stdout)["problem_counts"] == expected
+
+
+@requires_fuse
+def test_a_racing_link_hides_no_wrong_link_count(start_cluster, tmp_path):
+    """A scan can read the count before a link, and the entries after it."""
+    def link_and_unlink(_):
+        os.link(root / "file", directory / "link")
+        os.unlink(directory / "link")
+
+    cluster = start_cluster(node_count=2, replica_count=1)
+    root = tmp_path / "mount"
+    with mount_file_system(cluster, root):
+        (root / "file").touch()
+        node_id, index = divmod((root / "file").stat().st_ino, 1 << 32)
+        directory = make_directory_on_node(root / "directory", 1 - node_id)
+        cluster.run("exec", f"add {node_id} {index * INODE_BYTES + LINK_COUNT_OFFSET} 1")
+        with repeat_in_background(link_and_unlink):
+            for _ in range(40):
+                report = cluster.run_json("fs", "check", check=False)
+                assert report["problem_counts"] == {"link_count_mismatch": 1}
+
+
+def test_check_of_an_idle_cluster_needs_no_snapshot(start_cluster):
+    cluster = start_cluster(node_count=2)
+    cluster.run("fs", "format")
+    wait_until(lambda: "snapshot" not in cluster.run("fs", "check").stderr, "a scan that counts")
 
 
 def test_check_under_load_survives_a_failover(start_cluster):

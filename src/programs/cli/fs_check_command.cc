@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "administration/administration_client.h"
 #include "backup/backup.h"
 #include "base/errors.h"
 #include "cli/file_system_access.h"
@@ -125,11 +126,38 @@ StatusOr<fs::CheckReport> check_snapshot(const CheckCommandOptions& options) {
   return check_backup(options, directory->get_path());
 }
 
+// Returns values of which one changes with each change of a node's bytes, or std::nullopt if a node
+// has no serving primary. The LSNs would also change with the arrival of a reader.
+std::optional<std::vector<uint64_t>> read_update_counters(AdministrationClient& client) {
+  const ClusterStatus status = client.get_cluster_report().status;
+  std::vector<std::pair<NodeId, std::string>> primaries;
+  for (NodeId node_id = 0; node_id < status.nodes.size(); ++node_id) {
+    const NodeStatus& node = status.nodes[node_id];
+    const ReplicaStatus* primary = find_primary(node);
+    if (primary == nullptr) return std::nullopt;
+    primaries.emplace_back(node_id, node.config.replicas[primary - node.replicas.data()].address);
+  }
+  // The manager's copy of a replica's status can be old.
+  std::vector<uint64_t> counters;
+  for (const ReplicaStatus& primary : client.poll_replicas(primaries)) {
+    if (!primary.is_serving) return std::nullopt;
+    counters.insert(counters.end(), {primary.ballot, get_statistic(primary, "commit_count"),
+                                     get_statistic(primary, "undone_count")});
+  }
+  return counters;
+}
+
+// A racing update can hide damage from a scan, as well as feign it. So the result of a scan counts
+// only if no node has changed meanwhile.
 StatusOr<fs::CheckReport> check_cluster(const CheckCommandOptions& options,
                                         fs::FileSystem& file_system) {
   if (options.is_online) return check_snapshot(options);
+  if (options.is_offline) return check_metadata(options, file_system);
+  MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(options.cluster_file));
+  const auto initial_counters = read_update_counters(*client);
   MINITX_ASSIGN_OR_RETURN(fs::CheckReport report, check_metadata(options, file_system));
-  if (report.is_consistent() || options.is_offline) return report;
+  if (report.is_consistent() && initial_counters && initial_counters == read_update_counters(*client))
+    return report;
   fmt::print(stderr,
              "the scan met damage or concurrent updates, so the check repeats on a snapshot; "
              "if no client runs, --offline needs none\n");
