@@ -667,7 +667,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [MZ9, MZ10](MZ9-MZ10.md) | a write undid the size of a racing truncation (*open* for two truncations), and a lease delayed its mount's stop |
 | [MZ11](MZ11.md) | an expired mount gives old bytes through mappings and `sendfile` (*open*) |
 | [KW1, KW2, KW6](KW1-KW2-KW6.md) | after a failed `stat`, SQLite skipped a journal in a second thread, or removed it |
-| [MW4](MW4.md) | SQLite tears a transaction whose journals are on two mounts (*open*) |
+| [MW4](MW4.md) | SQLite tore a transaction whose journals are on two mounts (*open* for hidden callers and dead mounts) |
 | [WX1](WX1.md) | beside clients, `fs check` called a damaged file system consistent |
 | [FW1](FW1.md) | `mkdir` of a moved directory's name gave `ESTALE` beside other updates (*open* for a directory in use) |
 | [FW2](FW2.md) | `setxattr` after another mount's `chmod` stalled, and the open file could not be reopened |

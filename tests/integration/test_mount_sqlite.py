@@ -5,15 +5,17 @@ import errno
 import fcntl
 import mmap
 import os
+import signal
 import sqlite3
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
-    assert_io_error, make_directory_on_node, mount_file_system, open_descriptor, pause_process,
-    requires_fuse,
+    assert_io_error, make_directory_on_node, mount_file_system, mount_in_pid_namespace,
+    open_descriptor, pause_process, requires_fuse, start_script,
 )
 from system_calls import get_error_number
 
@@ -80,22 +82,76 @@ def test_a_failed_lookup_of_a_super_journal_destroys_no_journal(cluster, root):
         journal_path.unlink()
 
 
-def test_a_failed_lookup_on_another_mount_destroys_no_journal(cluster, root, tmp_path):
+def create_torn_database(path, super_journal_path):
+    """Leaves the files of a writer that was killed in a commit over several databases.
+
+    All balances are 0 after the rollback.
+    """
+    source_path = path.with_name("source")
+    journal_path = path.with_name(f"{path.name}-journal")
+    with contextlib.closing(sqlite3.connect(source_path, isolation_level=None)) as connection:
+        connection.executescript("create table accounts(balance, padding); begin")
+        connection.executemany("insert into accounts values(0, ?)", [[bytes(3000)]] * 50)
+        connection.execute("commit")
+        connection.executescript("""
+            pragma synchronous = off; pragma cache_size = 1;
+            begin; update accounts set balance = 1;
+        """)
+        path.write_bytes(source_path.read_bytes())
+        journal = source_path.with_name("source-journal").read_bytes()
+    name, lock_page_number, magic = bytes(super_journal_path), (1 << 30) // 4096 + 1, journal[:8]
+    record = struct.pack(f">I{len(name)}sII", lock_page_number, name, len(name), sum(name))
+    journal_path.write_bytes(journal + record + magic)
+    super_journal_path.write_bytes(bytes(journal_path) + b"\0")
+
+
+@contextlib.contextmanager
+def start_recovery_in_outage(cluster, directory, root):
+    """The database is in `directory`, and its super-journal on a paused node of `root`."""
+    script = """
+        import sqlite3, sys
+        print(sqlite3.connect(sys.argv[1]).execute("select sum(balance) from accounts").fetchone())
+    """
+    super_journal_path = make_directory_on_node(root / "directory", 1) / "main-mj0123459AB"
+    create_torn_database(directory / "database", super_journal_path)
+    with contextlib.ExitStack() as outage:
+        outage.enter_context(pause_process(cluster.get_primary(1)["pid"]))
+        with start_script(script, directory / "database") as reader:
+            yield reader, outage
+
+
+@pytest.mark.parametrize("location", ["local-disk", "another-mount", "pid-namespace"])
+def test_a_failed_lookup_on_another_mount_destroys_no_journal(
+    cluster, start_cluster, tmp_path, location
+):
     """A journal names its super-journal by the absolute path on the mount of its writer."""
-    make_directory_on_node(root / "directory", 1)
-    (root / "database").touch()
-    (root / "super-journal").write_bytes(b"names")
-    other_root = tmp_path / "other"
-    with (
-        mount_file_system(cluster, other_root, "--timeout", "5s"),
-        open_descriptor(root / "database", os.O_RDWR) as database,
-    ):
-        fcntl.lockf(database, *SHARED_LOCK)
-        fail_lookup(cluster, other_root / "directory")
-        error_number = get_error_number(os.unlink, other_root / "super-journal")
-    assert error_number in (0, errno.ENOLCK)
-    with expect_known_bug("MW4"):
-        assert error_number == errno.ENOLCK
+    root, directory = tmp_path / "mount", tmp_path / "databases"
+    is_hidden = location == "pid-namespace"
+    mount = mount_in_pid_namespace if is_hidden else mount_file_system
+    directory.mkdir()
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mount(cluster, root, "--timeout", "3s"))
+        if location == "another-mount":
+            other_cluster = start_cluster(node_count=1, replica_count=1)
+            stack.enter_context(mount_file_system(other_cluster, directory))
+        reader, outage = stack.enter_context(start_recovery_in_outage(cluster, directory, root))
+        # These calls outlast the timeout of the reader's stat, and that of its second attempt.
+        for _ in range(4):
+            assert_io_error(os.stat, root / "directory/absent")
+        if is_hidden:
+            reader.wait(timeout=60)
+        outage.close()
+        output = reader.stdout.read()
+    with expect_known_bug("MW4") if is_hidden else contextlib.nullcontext():
+        assert output == "(0,)\n"
+
+
+def test_a_recovery_that_waits_for_a_node_can_be_killed(cluster, root, tmp_path):
+    with start_recovery_in_outage(cluster, tmp_path, root) as (reader, _):
+        for _ in range(2):
+            assert_io_error(os.stat, root / "directory/absent")
+        reader.kill()
+        assert reader.wait(timeout=30) == -signal.SIGKILL
 
 
 @pytest.mark.parametrize("options", [[], ["--cache-timeout", "1000s"]], ids=["default", "cache"])

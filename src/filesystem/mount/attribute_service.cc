@@ -68,6 +68,13 @@ fs::UpdateOptions make_update_options(const Request& request, const KernelInode&
 }  // namespace
 
 Task<> AttributeService::get_attributes(Request& request, FuseNodeId node_id, AttributeUse use) {
+  return context_.run_walk(request, [this, &request, node_id, use] {
+    return get_attributes_once(request, node_id, use);
+  });
+}
+
+Task<> AttributeService::get_attributes_once(Request& request, FuseNodeId node_id,
+                                             AttributeUse use) {
   const NodePointer node = context_.nodes.get_node(node_id);
   const fs::InodeId inode = node->get_inode_id();
   if (use == AttributeUse::kSeek) node->kernel.record_locked_request();

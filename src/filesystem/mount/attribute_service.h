@@ -38,6 +38,7 @@ class AttributeService {
   Task<> get_usage(Request& request);
 
  private:
+  Task<> get_attributes_once(Request& request, FuseNodeId node_id, AttributeUse use);
   // After an asynchronous write beyond the end fails, even before it sends a request, the kernel
   // truncates the file to its own size. That request equals an ftruncate. So this fails with EAGAIN
   // if it would undo any change of the size but that of the node's last write.

@@ -25,6 +25,19 @@ struct Context {
     co_return fs::make_errno(ENOENT, "{}", result.error().message);
   }
 
+  // Runs the task of a request with Request::mark_as_walk, again after each extended timeout.
+  Task<> run_walk(Request& request, std::function<Task<>()> make_task) const {
+    constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+    while (true) {
+      const fs::Result<> result = co_await make_task().capture();
+      if (result.ok()) co_return kDone;
+      if (!is_outage(result.error()) || !requests.extend_timeout(request)) co_return result.error();
+      co_await clock.sleep_for(kRetryDelay);
+      // The kernel can forget the node of an abandoned request.
+      if (request.has_reply()) co_return kDone;
+    }
+  }
+
   // Repeats a task that fails with ETXTBSY for a short time, because a process has exited before
   // the release of its executable reaches its mount.
   Task<fs::Attributes> retry_while_text_busy(

@@ -113,6 +113,10 @@ std::optional<uint64_t> FuseKernel::find_capabilities(ThreadId thread_id) const 
   return mount::find_capabilities(thread_id);
 }
 
+std::vector<std::string> FuseKernel::list_open_paths(ThreadId thread_id) const {
+  return mount::list_open_paths(thread_id);
+}
+
 void FuseKernel::expire_attributes(FuseNodeId node_id) {
   // With a negative offset, the call leaves the pages alone and does not block.
   fuse_lowlevel_notify_inval_inode(session_, node_id, -1, 0);

@@ -126,10 +126,11 @@ class Kernel {
   virtual bool send_reply(RequestId request_id, const Reply& reply) = 0;
   // Returns whether the caller has received a signal.
   virtual bool is_interrupted(RequestId request_id) const = 0;
-  // For these three, see thread_status.h.
+  // For these four, see thread_status.h.
   virtual std::optional<uint32_t> find_process_id(ThreadId thread_id) const = 0;
   virtual std::optional<bool> find_fatal_signal(ThreadId thread_id) const = 0;
   virtual std::optional<uint64_t> find_capabilities(ThreadId thread_id) const = 0;
+  virtual std::vector<std::string> list_open_paths(ThreadId thread_id) const = 0;
 
   // Ends the timeout of the node's cached attributes.
   virtual void expire_attributes(FuseNodeId node_id) = 0;

@@ -15,6 +15,8 @@ class LockService {
   LockService(Context& context, KernelCache& cache) : context_(context), cache_(cache) {
     context.requests.set_failed_walk_handler(
         [this](const Caller& caller) { record_failed_walk(caller); });
+    context.requests.set_walk_timeout_check(
+        [this](const Caller& caller) { return has_unprotected_journal(caller); });
     context.requests.set_update_check(
         [this](const Caller& caller) { return check_update(caller); });
   }
@@ -43,6 +45,9 @@ class LockService {
   // After a failed stat, SQLite also removes or empties journals before it next reads the database.
   // So this returns ENOLCK for each update of that thread, while its process has a lock of SQLite.
   std::optional<fs::Error> check_update(const Caller& caller);
+  // Returns whether the caller may be in SQLite's recovery, and check_update would not keep it from
+  // removing its journal. That journal is open during each stat on which its removal depends.
+  bool has_unprotected_journal(const Caller& caller) const;
   // Returns null if the owner has no lock on the inode.
   HolderPointer find_holder(fs::InodeId inode, const LockOwner& owner) const;
   HolderPointer find_or_add_holder(fs::InodeId inode, const LockOwner& owner);

@@ -140,6 +140,11 @@ Task<> LookupService::check_shared_node(Caller caller, Name name, fs::Attributes
 }
 
 Task<> LookupService::look_up(Request& request, Name name) {
+  return context_.run_walk(
+      request, [this, &request, name = std::move(name)] { return look_up_once(request, name); });
+}
+
+Task<> LookupService::look_up_once(Request& request, Name name) {
   RequestTable& requests = context_.requests;
   const NodePointer parent = context_.nodes.get_node(name.parent_id);
   const fs::InodeId directory = parent->get_inode_id();

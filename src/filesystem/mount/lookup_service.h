@@ -32,6 +32,7 @@ class LookupService {
                     std::string link_target);
 
  private:
+  Task<> look_up_once(Request& request, Name name);
   // Replies if `name` still names its node, and that has cached attributes.
   Task<> reply_from_cache(Request& request, fs::InodeId directory, Name name);
   Task<fs::Attributes> find_inode(Request& request, fs::InodeId directory, Name name);

@@ -56,6 +56,15 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
   for (const std::coroutine_handle<> waiter : std::exchange(waiters_, {})) waiter.resume();
 }
 
+bool RequestTable::extend_timeout(Request& request) const {
+  if (!request.is_walk_ || request.has_reply() || !walk_timeout_check_ ||
+      !walk_timeout_check_(request.get_caller())) {
+    return false;
+  }
+  request.restart_timeout();
+  return true;
+}
+
 void RequestTable::abandon_requests(Duration timeout) {
   const Clock::Time now = clock_.get_time();
   for (Request& request : requests_) {
@@ -66,7 +75,7 @@ void RequestTable::abandon_requests(Duration timeout) {
       continue;
     }
     int& error_number = request.cancellation_error_number_;
-    if (error_number == 0 && wait_duration >= timeout) {
+    if (error_number == 0 && wait_duration >= timeout && !extend_timeout(request)) {
       spdlog::error("a system call timed out: user_id={} timeout_ms={}", request.caller_.user_id,
                     timeout / std::chrono::milliseconds(1));
       error_number = EIO;

@@ -134,6 +134,13 @@ class RequestTable {
     failed_walk_handler_ = std::move(handler);
   }
 
+  // `check` returns whether the caller of a request with mark_as_walk must get no timeout.
+  void set_walk_timeout_check(std::function<bool(const Caller&)> check) {
+    walk_timeout_check_ = std::move(check);
+  }
+  // Call when `request` times out. If it must go on, this restarts its timeout and returns true.
+  bool extend_timeout(Request& request) const;
+
   // begin_update fails with the error that `check` returns.
   using UpdateCheck = std::function<std::optional<fs::Error>(const Caller&)>;
   void set_update_check(UpdateCheck check) { update_check_ = std::move(check); }
@@ -161,6 +168,7 @@ class RequestTable {
   Kernel& kernel_;
   const Clock& clock_;
   std::function<void(const Caller&)> failed_walk_handler_;
+  std::function<bool(const Caller&)> walk_timeout_check_;
   UpdateCheck update_check_;
   std::list<Request> requests_;
   std::vector<const Request*> abandoned_updates_;

@@ -5,6 +5,7 @@
 
 #include <charconv>
 #include <csignal>
+#include <filesystem>
 #include <string>
 #include <string_view>
 
@@ -84,6 +85,19 @@ std::optional<uint64_t> find_capabilities(ThreadId thread_id) {
   // Unlike the link ns/user, this file needs no permission to trace the thread.
   static const std::string own_id_map = read_proc_file("self/uid_map");
   return mask != 0 && read_proc_file(fmt::format("{}/uid_map", thread_id)) == own_id_map ? mask : 0;
+}
+
+std::vector<std::string> list_open_paths(ThreadId thread_id) {
+  if (read_thread_status(thread_id).empty()) return {};
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    std::error_code link_error;
+    std::string path = std::filesystem::read_symlink(entry->path(), link_error);
+    if (!link_error) paths.push_back(std::move(path));
+  }
+  return paths;
 }
 
 }  // namespace minitx::mount

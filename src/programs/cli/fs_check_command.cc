@@ -156,7 +156,8 @@ StatusOr<fs::CheckReport> check_cluster(const CheckCommandOptions& options,
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(options.cluster_file));
   const auto initial_counters = read_update_counters(*client);
   MINITX_ASSIGN_OR_RETURN(fs::CheckReport report, check_metadata(options, file_system));
-  if (report.is_consistent() && initial_counters && initial_counters == read_update_counters(*client))
+  if (report.is_consistent() && initial_counters &&
+      initial_counters == read_update_counters(*client))
     return report;
   fmt::print(stderr,
              "the scan met damage or concurrent updates, so the check repeats on a snapshot; "

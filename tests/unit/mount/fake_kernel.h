@@ -42,6 +42,7 @@ class FakeKernel final : public Kernel {
   std::optional<uint64_t> find_capabilities(ThreadId /*thread_id*/) const override {
     return capabilities;
   }
+  std::vector<std::string> list_open_paths(ThreadId /*thread_id*/) const override { return {}; }
 
   void expire_attributes(FuseNodeId node_id) override { record_event("expire", node_id); }
   Task<> invalidate_pages(NodeLocation location) override {
