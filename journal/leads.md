@@ -64,7 +64,6 @@ Independent model-run tests also reported these from reading the code. They are 
 - A planned node that joins during a move of a manager might not be asked to approve it.
 - A switch from a direct connection to a proxy restarts a running copy. If a follower stops at that moment, updates waited over 10 s in a simulation.
 - On 60 nodes of three replicas and a saturated machine, calls overran their timeout by up to 1.6 s.
-- Lock waits that a mount has abandoned in an outage might cause a false `EDEADLK`.
 - An unprivileged mount without search permission might keep a wrong `..`.
 - Appends starved once beside another mount's truncations, and an unprivileged mount twice gave `ESTALE` for a write beside another mount's renames.
 - A leader's confirmation of the nodes may come from another node than the one whose size is in doubt.

@@ -670,6 +670,10 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [MW4](MW4.md) | SQLite tore a transaction whose journals are on two mounts (*open* for hidden callers and dead mounts) |
 | [WX1](WX1.md) | beside clients, `fs check` called a damaged file system consistent |
 | [FW1](FW1.md) | `mkdir` of a moved directory's name gave `ESTALE` beside other updates (*open* for a directory in use) |
+| [FV1](FV1.md) | a running mount lost a removed open file after an outage |
+| [FV2](FV2.md) | `sendfile` through a hard link that was just opened missed a write |
+| [FV3](FV3.md) | a write did not await a mount that replaced its client record |
+| [FV4](FV4.md) | a lock wait that had ended in an outage caused a false `EDEADLK` |
 | [FW2](FW2.md) | `setxattr` after another mount's `chmod` stalled, and the open file could not be reopened |
 | [FW3](FW3.md) | a close of an external file succeeded while an expiry was freeing that file |
 | [FW4](FW4.md) | full disks made live clients lose their locks |

@@ -38,8 +38,8 @@ struct Announcement {
   ChangeKind kind = ChangeKind::kOther;
   // The state records in which a reference of the inode is expected.
   AddressSet addresses;
-  // The nonces of the clients that have yet to acknowledge. Unset before the first search.
-  std::optional<absl::flat_hash_set<uint64_t>> awaited_nonces;
+  // The keys of the clients that have yet to acknowledge. Unset before the first search.
+  std::optional<absl::flat_hash_set<uint64_t>> awaited_client_keys;
   // The Inode::update_count of the first search.
   uint32_t update_count = 0;
   // The tokens of the holds whose notice counts this announcement has raised.
@@ -138,18 +138,18 @@ Task<std::vector<StoredReference>> advance_announcement(Volume& volume,
                                                         Announcement& announcement) {
   ReferenceSnapshot snapshot =
       co_await find_references(volume, announcement.inode, announcement.addresses);
-  if (!announcement.awaited_nonces) announcement.update_count = snapshot.update_count;
+  if (!announcement.awaited_client_keys) announcement.update_count = snapshot.update_count;
   std::vector<StoredReference> holds = std::move(snapshot.references);
   std::erase_if(holds, [&](const StoredReference& hold) {
     return !hold.reference.accepts_notices() || volume.state.owns_record(hold.reference.client);
   });
   // A client whose first hold is later than the first search has opened the changed file. One that
-  // replaces its hold has at least one at each instant.
-  absl::flat_hash_set<uint64_t> nonces;
+  // replaces its hold, also under a new record, has at least one at each instant.
+  absl::flat_hash_set<uint64_t> keys;
   for (const StoredReference& hold : holds) {
-    const uint64_t nonce = hold.reference.client.nonce;
-    if (!announcement.awaited_nonces || announcement.awaited_nonces->contains(nonce))
-      nonces.insert(nonce);
+    const uint64_t key = hold.reference.client.get_client_key();
+    if (!announcement.awaited_client_keys || announcement.awaited_client_keys->contains(key))
+      keys.insert(key);
   }
   for (const StoredReference& hold : holds) {
     const uint32_t count = announcement.kind == ChangeKind::kTruncation
@@ -157,13 +157,13 @@ Task<std::vector<StoredReference>> advance_announcement(Volume& volume,
                                : hold.reference.get_applied_update_count();
     // The counts wrap around, so a hold's count must lie between the first and the current one.
     if (count - announcement.update_count <= snapshot.update_count - announcement.update_count) {
-      nonces.erase(hold.reference.client.nonce);
+      keys.erase(hold.reference.client.get_client_key());
     }
   }
   std::erase_if(holds, [&](const StoredReference& hold) {
-    return !nonces.contains(hold.reference.client.nonce);
+    return !keys.contains(hold.reference.client.get_client_key());
   });
-  announcement.awaited_nonces = std::move(nonces);
+  announcement.awaited_client_keys = std::move(keys);
   co_await send_notices(volume, announcement, holds);
   co_return holds;
 }

@@ -113,7 +113,10 @@ struct ClientState {
   bool is_registered() const { return get_lock_id() != ClientId(); }
   // Returns the record that this client's locks and fences belong to.
   ClientId get_lock_id() const { return separate_lock_id.value_or(id); }
-  bool owns_record(ClientId client) const { return client == id || client == separate_lock_id; }
+  bool owns_record(ClientId client) const {
+    return client == id || client == separate_lock_id ||
+           std::ranges::count(replaced_ids, client) != 0;
+  }
   bool has_overdue_record() const { return id != ClientId() && id.nonce == overdue_nonce; }
   bool has_granted_lock() const {
     return std::ranges::any_of(locks,
@@ -128,6 +131,10 @@ struct ClientState {
   // A second record, created by a lock call while the node of the first one was unavailable, or
   // left by replace_overdue_record.
   std::optional<ClientId> separate_lock_id;
+  // The former values of `id` that get heartbeats, because a hold or an allocation names them.
+  std::vector<ClientId> replaced_ids;
+  // Of the last attempt to create a record, or 0.
+  uint64_t last_nonce = 0;
   // The nonce of `id` while its heartbeat is overdue. Others may then expire that record unnoticed.
   uint64_t overdue_nonce = 0;
   // True once a MountInterface exists, whose writes need gap maps.

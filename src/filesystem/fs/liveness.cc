@@ -53,6 +53,7 @@ void forget_record(ClientState& state, ClientId id) {
     forget_fences(state);
   }
   if (id == state.id) state.id = {};
+  std::erase(state.replaced_ids, id);
 }
 
 void handle_own_expiry(Volume& volume, ClientId id) {
@@ -117,6 +118,18 @@ Task<> detect_overdue_heartbeats(Volume& volume, ClientId id,
   co_return kDone;
 }
 
+bool has_hold_or_allocation(const Volume& volume, ClientId id) {
+  const auto has_hold = [id](const auto& use) {
+    return std::ranges::any_of(
+        use.second.holds, [id](const Hold& hold) { return hold.stored.reference.client == id; });
+  };
+  const auto is_allocation = [id](const auto& allocation) {
+    return allocation.second.stored.record.client == id;
+  };
+  return std::ranges::any_of(volume.state.inode_uses, has_hold) ||
+         std::ranges::any_of(volume.pools.allocations, is_allocation);
+}
+
 Task<> send_heartbeats(Volume& volume, ClientId id) {
   const auto success_count = std::make_shared<uint64_t>(0);
   volume.state.tasks.start(id.nonce ^ 3, detect_overdue_heartbeats(volume, id, success_count));
@@ -127,15 +140,25 @@ Task<> send_heartbeats(Volume& volume, ClientId id) {
     if (raised.ok()) ++*success_count;
     if (raised.ok() && volume.state.overdue_nonce == id.nonce) volume.state.overdue_nonce = 0;
     (void)co_await clear_fenced_nodes(volume, id).capture();
+    if (id != volume.state.id && !has_hold_or_allocation(volume, id))
+      std::erase(volume.state.replaced_ids, id);
   }
   co_return kDone;
+}
+
+// The keys of a record's tasks differ from its nonce in the bits below kMinNonce.
+uint64_t create_nonce(Volume& volume) {
+  uint64_t& nonce = volume.state.last_nonce;
+  if (nonce == 0) nonce = volume.random() | kMinNonce;
+  nonce = (nonce & ~ClientId::kSequenceMask) | ((nonce + 2 * kMinNonce) & ClientId::kSequenceMask);
+  return nonce;
 }
 
 Task<ClientId> create_client_record(Transaction& transaction, NodeId node_id) {
   Volume& volume = transaction.get_volume();
   transaction.omit_fence();
   const Address address = co_await claim_watched_record(transaction, node_id);
-  const ClientRecord record = {.id = {volume.random() | kMinNonce, address},
+  const ClientRecord record = {.id = {create_nonce(volume), address},
                                .timeout_ns = volume.options.client_timeout.count()};
   transaction.write_uncached(address, view_bytes(record));
   co_await transaction.commit();
@@ -267,6 +290,7 @@ Task<> replace_overdue_record(Volume& volume, NodeId node_id, Deadline deadline)
     co_return kDone;
   }
   state.separate_lock_id = state.get_lock_id();
+  state.replaced_ids.push_back(old_id);
   state.expired_nonces.insert(old_id.nonce);
   ++state.hold_epoch;
   adopt_record(volume, id);
@@ -320,7 +344,7 @@ Task<ClientId> register_lock_client(Volume& volume, NodeId node_id, Deadline dea
     if (!is_available && can_replace_record()) {
       const ClientId id = co_await run_record_creation(volume, node_id, deadline);
       if (can_replace_record()) {
-        // An earlier separate record gets no more heartbeats, so a sweeper expires it.
+        // A sweeper expires an earlier separate record, unless it is in `replaced_ids`.
         state.separate_lock_id = id;
         forget_fences(state);
         start_heartbeats(volume, id);
@@ -338,7 +362,10 @@ Task<> send_heartbeat(Volume& volume) { return raise_heartbeat_count(volume, vol
 Task<> unregister_client(Volume& volume) {
   co_await fence_unknown_updates(volume);
   ClientState& state = volume.state;
-  const std::array ids = {state.separate_lock_id.value_or(ClientId()), state.id};
+  std::vector<ClientId> ids = {state.separate_lock_id.value_or(ClientId()), state.id};
+  for (const ClientId& id : state.replaced_ids) {
+    if (id != state.separate_lock_id) ids.push_back(id);
+  }
   for (const ClientId& id : ids) forget_record(state, id);
   for (const ClientId& id : ids) co_await remove_own_record(volume, id);
   co_return kDone;

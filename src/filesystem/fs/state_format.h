@@ -27,6 +27,12 @@ inline constexpr uint64_t kWatchedGroupCount = 32;
 
 // Never reused. All zeros means no client.
 struct ClientId {
+  // The low bits of the nonce. They count the records of one client.
+  static constexpr uint64_t kSequenceMask = (uint64_t{1} << 20) - 1;
+
+  // Returns a value that is the same for all records of one client.
+  uint64_t get_client_key() const { return nonce & ~kSequenceMask; }
+
   uint64_t nonce = 0;
   Address address = 0;  // The address of the ClientRecord.
 

@@ -115,6 +115,15 @@ Task<> FileService::open_file(Request& request, FuseNodeId node_id, int open_fla
                              inode.number);
   }
   const OpenReply reply = add_handle(node, open_flags, options.access);
+  // The updates through other names reach only a node with a handle.
+  if (node->kernel.attributes.update_count != node->inode->attributes.update_count) {
+    const Observation newest = {node->inode->attributes, context_.clock.get_time()};
+    const auto reapplied = co_await cache_.apply_attributes(node, newest).capture();
+    if (!reapplied.ok()) {
+      remove_handle(reply.handle_id);
+      co_return reapplied.error();
+    }
+  }
   if (handles_.at(reply.handle_id).is_writable) co_await context_.kernel.deny_write_leases(node_id);
   if (!request.send_reply(reply)) remove_handle(reply.handle_id);
   co_return kDone;

@@ -44,7 +44,8 @@ bool LockWaiter::has_local_deadlock(const Wait& wait) const {
     pending.pop_back();
     if (is_blocked_by(current, wait.holder->owner)) return true;
     for (const Wait* other : waits_) {
-      if (is_blocked_by(current, other->holder->owner) && visited.insert(other).second) {
+      if (other->is_active() && is_blocked_by(current, other->holder->owner) &&
+          visited.insert(other).second) {
         pending.push_back(other);
       }
     }
@@ -57,7 +58,7 @@ Task<> LockWaiter::search_across_mounts(std::shared_ptr<Wait> wait) {
     return context_.library.store_lock_wait(list_held_locks(wait->holder->owner),
                                             wait->holder->inode, lock, probed_tokens);
   };
-  while (!wait->is_finished) {
+  while (wait->is_active()) {
     if (context_.clock.get_time() >= wait->next_search_time && !wait->has_deadlock) {
       wait->may_have_records = true;
       const auto is_stored = co_await store_wait(wait->lock, wait->probed_tokens).capture();
@@ -79,8 +80,10 @@ Task<> LockWaiter::search_across_mounts(std::shared_ptr<Wait> wait) {
 Task<fs::Attributes> LockWaiter::wait_for_lock(Request& request, HolderPointer holder,
                                                fs::FileLock lock) {
   const Clock::Time start_time = context_.clock.get_time();
-  const auto wait = std::make_shared<Wait>(
-      Wait{.holder = holder, .lock = lock, .next_search_time = start_time + kSearchInterval});
+  const auto wait = std::make_shared<Wait>(Wait{.request = &request,
+                                                .holder = holder,
+                                                .lock = lock,
+                                                .next_search_time = start_time + kSearchInterval});
   // The next signal may end a repeated call soon, so its search starts at once.
   if (const auto interruption_time = std::exchange(holder->interruption_time, std::nullopt);
       interruption_time && start_time - *interruption_time < kMaxRestartDelay) {

@@ -19,6 +19,10 @@ class LockWaiter {
  private:
   // The waiting call and its search across mounts share this state.
   struct Wait {
+    // In an outage, the library's call outlasts the reply to an interrupted request.
+    bool is_active() const { return !is_finished && !request->has_reply(); }
+
+    const Request* request = nullptr;  // Valid until `is_finished`.
     HolderPointer holder;
     fs::FileLock lock;
     fs::ProbedTokens probed_tokens;

@@ -1,4 +1,5 @@
 // Which minitransactions compare a fence, and when a client changes one itself.
+#include "fs/liveness.h"
 #include "fs/volume.h"
 #include "process_fixture.h"
 
@@ -125,6 +126,69 @@ TEST_F(UnreachableRecordTest, ANestedOpenKeepsItsFile) {
 TEST_F(UnreachableRecordTest, ACreationKeepsItsFile) {
   const InodeId file = run_task(holder_->create(root_, "file", {.opens_inode = true})).inode;
   expect_file_to_outlive_its_name("file", file);
+}
+
+// `holder_` cannot reach node 1, which has its record. Its heartbeat is overdue.
+class OverdueRecordTest : public ProcessFixture {
+ protected:
+  OverdueRecordTest() {
+    MountInterface(*holder_.file_system).accept_change_notices();
+    run_task(holder_->create(root_, "first", {.node_id = 1, .opens_inode = true}));
+    run_task(holder_->open_inode(file_));
+  }
+
+  static Task<> delay_repair(Volume& volume, InodeId inode) {
+    const KeyedMutex::Guard guard = co_await volume.state.hold_mutex.acquire(inode.generation);
+    co_await volume.durable_channel.sleep_for(2 * kRecoveryTime);
+    co_return kDone;
+  }
+
+  void wait_until_overdue() {
+    while (!holder_->get_volume().state.has_overdue_record())
+      cluster_.run_for(kClientTimeout / 100);
+  }
+
+  Process& holder_ = start_process();
+  const InodeId file_ = create_file(root_, "file");
+  const InodeId other_file_ = create_file(root_, "other");
+};
+
+TEST_F(OverdueRecordTest, AWriteStillAwaitsAMountThatHasReplacedItsRecord) {
+  const ClientId old_id = holder_->get_volume().state.id;
+  cluster_.stopped_node_ids = {1};
+  wait_until_overdue();
+  bool has_returned = false;
+  start_task(fs_->write(file_, 0, "new"), [&](const auto& /*result*/) { has_returned = true; });
+  cluster_.run_for(kClientTimeout / 10);
+  run_task(holder_->open_inode(other_file_));
+  cluster_.stopped_node_ids.clear();
+  cluster_.run_for(kClientTimeout / 2);
+  const Hold& hold = holder_->get_volume().state.inode_uses.at(file_.generation).holds.at(0);
+  EXPECT_NE(hold.stored.reference.client, old_id);
+  EXPECT_FALSE(has_returned);
+  run_task(holder_->close_inode(file_));
+  while (!has_returned) cluster_.run_for(kClientTimeout / 100);
+}
+
+TEST_F(OverdueRecordTest, AReplacedRecordLivesUntilItsLastHoldHasMoved) {
+  const InodeId removed =
+      run_task(holder_->create(root_, "removed", {.node_id = 1, .opens_inode = true})).inode;
+  run_task(fs_->unlink(root_, "removed"));
+  const ClientId old_id = holder_->get_volume().state.id;
+  cluster_.stopped_node_ids = {1};
+  wait_until_overdue();
+  run_task(holder_->open_inode(other_file_));
+  run_task(holder_->set_lock(other_file_, kExclusiveLock));
+  // Like a repair that waits for a third node, or that has many holds to move.
+  start_task(delay_repair(holder_->get_volume(), removed), [](const Result<>& /*result*/) {});
+  cluster_.stopped_node_ids.clear();
+  cluster_.run_for(kRecoveryTime);
+  run_task(fs_->reclaim_abandoned());
+  cluster_.run_for(2 * kRecoveryTime);
+  EXPECT_EQ(get_errno(holder_->get_attributes(removed)), 0);
+  run_task(fs_->reclaim_abandoned());
+  EXPECT_FALSE(run_task(is_client_alive(fs_->get_volume(), old_id)));
+  expect_consistent();
 }
 
 // The first record of `holder_` is on node 1, which was stopped before it took a lock on node 0.

@@ -52,6 +52,20 @@ TEST_F(FileServiceTest, TheKernelHasTheSizeAfterAnAppendOfALibraryClient) {
   EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
 }
 
+TEST_F(FileServiceTest, AnOpenGetsTheSizeOfAConcurrentWriteThroughAnotherName) {
+  run_task(fs_->link(file_, root_, "link"));
+  const FuseNodeId link_id = get_node_id("link");
+  const HandleId handle_id = open_file(node_id_, O_WRONLY);
+  ASSERT_EQ(set_attributes(node_id_, {.changes = {.size = 0}}), 0);
+  kernel_.fetch_delay = 200ms;
+  const Call& open = start_call(server_.files, &FileService::open_file, link_id, O_RDONLY);
+  cluster_.run_for(50ms);
+  ASSERT_EQ(write_file(handle_id, 0, "longer"), 0);
+  ASSERT_FALSE(open.reply);
+  ASSERT_EQ(get_error_number(wait_for_reply(open)), 0);
+  EXPECT_EQ(kernel_.inodes[link_id].size, 6);
+}
+
 TEST_F(FileServiceTest, AMountThatNeverAcknowledgesDelaysAWriteOnlyBriefly) {
   const std::unique_ptr<fs::FileSystem> silent = open_file_system();
   fs::MountInterface(*silent).accept_change_notices();

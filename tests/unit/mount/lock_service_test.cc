@@ -57,6 +57,28 @@ TEST_F(LockServiceTest, ACycleGivesEdeadlkAndASignalEndsTheOtherWait) {
   EXPECT_EQ(get_error_number(wait_for_reply(waiter)), EINTR);
 }
 
+TEST_F(LockServiceTest, AWaitThatHasEndedInAnOutageIsNoPartOfADeadlock) {
+  run_task(fs_->create(root_, "remote", {.node_id = 1}));
+  const FuseNodeId remote_id = get_node_id("remote");
+  const HandleId remote_handle_id = open_file(remote_id, O_RDWR);
+  ASSERT_EQ(set_lock(make_byte_lock(1, 0)), 0);
+  run_call(server_.locks, &LockService::set_lock, remote_id, remote_handle_id, make_byte_lock(2, 0),
+           false);
+  Call& first = start_call(server_.locks, &LockService::set_lock, remote_id, remote_handle_id,
+                           make_byte_lock(1, 0), true);
+  run_for(1s);
+  cluster_.stopped_node_ids = {1};
+  run_for(1s);
+  first.is_interrupted = true;
+  run_for(6s);
+  ASSERT_EQ(get_error_number(first.reply.value_or(StatusReply{0})), EINTR);
+  Call& second = start_lock(make_byte_lock(2, 0), /*waits=*/true);
+  run_for(1s);
+  cluster_.stopped_node_ids.clear();
+  second.is_interrupted = true;
+  EXPECT_EQ(get_error_number(wait_for_reply(second)), EINTR);
+}
+
 TEST_F(LockServiceTest, AFlushOfALockedFileLeavesAMarkerThatExpires) {
   const fs::FileLock probe = {fs::LockKind::kClosing, fs::LockMode::kExclusive};
   ASSERT_EQ(set_lock(kWholeFileLock), 0);
