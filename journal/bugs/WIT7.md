@@ -16,20 +16,15 @@ That showed a further flaw: a busy leader could spend the whole timeout on sendi
 
 **Third fix (LW3).** An independent model-run test of the second found that a reset of that connection within 250 ms before the poll also hid the client. A client now sends `Disconnect` when it closes, and any other end of a subscription shortly before the poll causes the second one.
 
-**Still open.** With more than 32 replicas, the replicas of one host are tried in turn. A replica does not tell the leader of a witness connection that is reset just before the poll, and one at its descriptor limit refuses witnesses.
-A process that uses half of its descriptor limit opens no parallel connections; see [QZ1](QZ1.md).
+**Fourth fix.** With more than 32 replicas, those of one host shared a connection, and the restart waited for only one of its attempts. The 128 connections are now divided among the replicas, and the restart waits for the largest group.
+A group tries one replica per 2 s, also while they refuse it. A replica now tells the leader whether it relays any witness, and of each such connection that ends without a `Disconnect`. The loss of either causes the second poll.
 
-Three designs for the replicas of one host were worked out, and none was built. With c connections, a client needs n / c attempts for n replicas, so each trades the wait against the load.
+**Still open.**
 
-| Design | Problem |
-|---|---|
-| Wait one attempt per replica of the largest group | 14 s for 200 hosts of three replicas, and 22 minutes for one host of 600. |
-| At least 32 groups, whatever the hosts | 43 s for that host. Its 4,000 clients would make 64,000 handshakes per second whenever no manager leads. |
-| Try all replicas of a host at once after a timeout there | An overloaded host would get 600 times the handshakes. |
+- A group within one host stays for 30 s with a replica that answers but reaches no leader, because that is also what every replica does while no manager leads. Leaving after 2 s closes the case, but 4,000 clients would then make 256,000 handshakes per second in each outage of the managers.
+- A process that uses half of its descriptor limit opens no parallel connections, and a replica at its limit refuses witnesses. The second fix had neither limit, and that caused [QZ1](QZ1.md).
 
-That test named two cheaper designs for a part, also not built: one more attempt for each unregistered replica of a host, and one connection per replica up to 128 of them.
+**Cost.** Up to 128 more connections per client while it reaches no leader. About 2.25 s more per restart or first start for each further 128 replicas, so 11.65 s in all with 600. 4.9 s more per restart beside a paused or silent client or replica, or a client that is killed meanwhile.
 
-**Cost.** Up to 128 more connections per client while it reaches no leader. 2.25 s more per restart for each further 128 hosts. 4.9 s more per restart beside a paused or silent client or replica, or a client that is killed meanwhile.
-
-**Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss`, `ClientBehindManySilentHostsIsAsked` `SilentLeaderLinkTest` and `ClientWhoseSubscriptionIsResetJustBeforeThePollIsAsked`. `ClientReachesTheOnlyAnsweringReplicaOfAHost` is an expected failure.
-`SilentClientsDelayARestartByOneMorePoll` and the tests with `pause_beyond_client_poll` allow exactly those 4.9 s more.
+**Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss`, `ClientBehindManySilentHostsIsAsked`, `SilentLeaderLinkTest`, `ClientWhoseSubscriptionIsResetJustBeforeThePollIsAsked`, `ClientReachesTheOnlyAnsweringReplicaOfAHost` and `RelayedClientTest`.
+`ClientWitnessKnownBugTest` has the expected failures. `SilentClientsDelayARestartByOneMorePoll` and the tests with `pause_beyond_client_poll` allow exactly those 4.9 s more.

@@ -12,7 +12,22 @@ ClientPoller::PeerId ClientPoller::add_peer(MessageChannel& channel) {
 
 void ClientPoller::remove_peer(PeerId peer_id) {
   is_poll_incomplete_ |= poll_.is_running();
+  if (relay_peer_ids_.erase(peer_id) != 0) record_lost_client();
   poll_.remove_peer(peer_id);
+}
+
+void ClientPoller::record_lost_client() {
+  client_loss_time_ = scheduler_.get_time();
+  is_poll_incomplete_ |= poll_.is_running();
+}
+
+void ClientPoller::record_relay_state(PeerId peer_id, const RelayState& state) {
+  if (state.has_lost_witness) record_lost_client();
+  if (state.has_witnesses) {
+    relay_peer_ids_.insert(peer_id);
+  } else {
+    relay_peer_ids_.erase(peer_id);
+  }
 }
 
 void ClientPoller::record_reply(PeerId peer_id, const ProofReply& reply) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "control/proof_poll.h"
 #include "manager/manager_options.h"
@@ -25,8 +26,9 @@ class ClientPoller {
   // remove_peer.
   PeerId add_peer(MessageChannel& channel);
   void remove_peer(PeerId peer_id);
-  // A subscription has closed without a Disconnect, so its client may be seeking another server.
-  void record_lost_client() { client_loss_time_ = scheduler_.get_time(); }
+  // A connection has closed without a Disconnect, so its client may be seeking another server.
+  void record_lost_client();
+  void record_relay_state(PeerId peer_id, const RelayState& state);
   void record_reply(PeerId peer_id, const ProofReply& reply);
 
   // Sets how many attempts a client may need, by count_witness_attempts.
@@ -68,6 +70,8 @@ class ClientPoller {
   const ManagerOptions& options_;
   Scheduler& scheduler_;
   ProofPoll poll_;
+  // The replicas whose removal also loses the clients that they relay.
+  std::set<PeerId> relay_peer_ids_;
   int64_t attempt_count_ = 1;
   std::map<NodeId, Request> requests_;
   TimePoint reconnection_start_time_;

@@ -25,9 +25,9 @@ ReplicaDirectory::Session::Session(ReplicaDirectory& directory, SessionId id)
             directory.sessions_.at(id).last_message_time = directory.scheduler_.get_time();
             return dispatch_message<Report, PollReply, DataLossReport, Registration, FailureEntries,
                                     ReplicaState, MembershipSynced, DataLossClaim, ProofReply,
-                                    SubscriptionProbe>(message, [&](const auto& decoded) {
-              return directory.handle_message(id, decoded);
-            });
+                                    RelayState, SubscriptionProbe>(
+                message,
+                [&](const auto& decoded) { return directory.handle_message(id, decoded); });
           },
           [&directory, id] { directory.close_session(id); }),
       last_message_time(directory.scheduler_.get_time()) {}
@@ -731,6 +731,11 @@ bool ReplicaDirectory::handle_message(SessionId /*id*/, const DataLossReport& re
 bool ReplicaDirectory::handle_message(SessionId /*id*/, const DataLossClaim& claim) {
   // A malformed claim is not the replica's fault.
   detector_.verify_claim(claim);
+  return true;
+}
+
+bool ReplicaDirectory::handle_message(SessionId id, const RelayState& state) {
+  get_client_poller().record_relay_state(sessions_.at(id).poll_peer_id, state);
   return true;
 }
 

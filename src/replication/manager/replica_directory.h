@@ -120,6 +120,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   // A replica relays these two from its clients.
   bool handle_message(SessionId id, const DataLossClaim& claim);
   bool handle_message(SessionId id, const ProofReply& reply);
+  bool handle_message(SessionId id, const RelayState& state);
   // Returns false if a node id is invalid.
   bool raise_persisted_lsns(std::span<const KnownLsn> known_lsns);
   bool handle_message(SessionId id, const FailureEntries& entries);

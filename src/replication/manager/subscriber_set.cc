@@ -54,7 +54,7 @@ void SubscriberSet::accept_connection(std::unique_ptr<Connection> connection, co
   // A command has no proofs, and a client without a failure entry has only just started.
   if (is_witness || hello.sender_id != 0) {
     subscriber->poll_peer_id = poller_.add_peer(*subscriber->channel);
-    subscriber->is_running_client = !is_witness;
+    subscriber->is_running_client = true;
   }
   if (hello.failure_log.epoch != 0) poller_.extend_reconnection_period();
 }

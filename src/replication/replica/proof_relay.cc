@@ -28,7 +28,7 @@ bool ProofRelay::forward_message(const Message& message) {
 void ProofRelay::accept_connection(std::unique_ptr<Connection> connection, const Hello& hello) {
   const auto client = clients_.emplace(clients_.end());
   const auto on_message = [this, client](ByteView message) {
-    return dispatch_message<WitnessHeartbeat, DataLossClaim, ProofReply>(
+    return dispatch_message<WitnessHeartbeat, DataLossClaim, ProofReply, Disconnect>(
         message, [&](const auto& decoded) { return handle_message(*client, decoded); });
   };
   const auto on_close = [this, client] { remove_client(client); };
@@ -43,8 +43,18 @@ void ProofRelay::accept_connection(std::unique_ptr<Connection> connection, const
 }
 
 void ProofRelay::remove_client(std::list<Client>::iterator client) {
-  poll_.remove_peer(client->peer_id);
+  const ProofPoll::PeerId peer_id = client->peer_id;
+  const bool is_lost = !client->has_disconnected;
   clients_.erase(client);
+  // The leader must know of the loss before the reply that ends its poll.
+  send_state(is_lost);
+  poll_.remove_peer(peer_id);
+}
+
+void ProofRelay::send_state(bool has_lost_witness) {
+  if (!manager_.is_registered()) return;
+  manager_.get_channel().send(
+      RelayState{.has_witnesses = !clients_.empty(), .has_lost_witness = has_lost_witness});
 }
 
 bool ProofRelay::evict_client() {
@@ -68,7 +78,13 @@ void ProofRelay::handle_request(const ProofRequest& request) {
 
 bool ProofRelay::handle_message(Client& client, const WitnessHeartbeat& /*heartbeat*/) {
   client.channel->send(WitnessHeartbeat{.reaches_leader = manager_.is_registered()});
+  send_state(/*has_lost_witness=*/false);
   return true;
+}
+
+bool ProofRelay::handle_message(Client& client, const Disconnect& /*message*/) {
+  client.has_disconnected = true;
+  return false;
 }
 
 bool ProofRelay::handle_message(Client& /*client*/, const DataLossClaim& claim) {

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "control/proof_poll.h"
+#include "protocol/transaction_messages.h"
 #include "replica/manager_link.h"
 
 namespace minitx {
@@ -29,12 +30,15 @@ class ProofRelay {
     ProofPoll::PeerId peer_id = 0;
     FailureLogSummary failure_log;
     bool is_evictable = false;
+    bool has_disconnected = false;
   };
 
   void remove_client(std::list<Client>::iterator client);
+  void send_state(bool has_lost_witness);
   void send_missing_entries(Client& client);
   // These functions return false to close the client's connection.
   bool handle_message(Client& client, const WitnessHeartbeat& heartbeat);
+  bool handle_message(Client& client, const Disconnect& message);
   bool handle_message(Client& client, const DataLossClaim& claim);
   bool handle_message(Client& client, const ProofReply& reply);
   template <typename Message>

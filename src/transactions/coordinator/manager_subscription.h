@@ -46,7 +46,10 @@ class ManagerSubscription final : private ReconnectingChannel::Owner,
   // manager, asks a replica for it.
   void announce_wait();
   // Tells the manager that no restart must wait for this client to reconnect.
-  void announce_disconnect() { channel_.get_channel().send(Disconnect{}); }
+  void announce_disconnect() {
+    channel_.get_channel().send(Disconnect{});
+    witness_link_.stop();
+  }
   // Does nothing between two connections, so repeat it after Observer::handle_server_answer.
   void send_claim(const DataLossClaim& claim) {
     channel_.get_channel().send(claim);

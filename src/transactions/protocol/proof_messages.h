@@ -34,6 +34,15 @@ struct WitnessHeartbeat {
   MINITX_FIELDS(reaches_leader)
 };
 
+// Replica to leader, at each heartbeat and each end of a kWitness connection.
+struct RelayState {
+  static constexpr MessageType kType = 31;
+  bool has_witnesses = false;
+  // The connection has ended without a Disconnect, so its process may be seeking another server.
+  bool has_lost_witness = false;
+  MINITX_FIELDS(has_witnesses, has_lost_witness)
+};
+
 // Below kMaxWitnessAttemptTime, for which a restart waits before its poll.
 inline constexpr Duration kWitnessHeartbeatInterval = 2s;
 

@@ -40,6 +40,7 @@ class WitnessLink {
 
   // Tries the replicas in turn until stop. Does nothing if the link has been started.
   void start();
+  // Tells the server that no poll must wait for this process to reach another one.
   void stop();
   // Every other attempt goes to the manager at `address`, until a timeout there or stop.
   void set_standby_address(std::string address) { standby_address_ = std::move(address); }

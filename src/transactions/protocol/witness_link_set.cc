@@ -33,7 +33,7 @@ void WitnessLinkSet::start() {
   timer_.start_at(deadline, [this] { start_group_links(); });
 }
 
-void WitnessLinkSet::record_manager_answer() {
+void WitnessLinkSet::stop() {
   link_.stop();
   record_leader_contact(nullptr);
   // The timer only keeps the deadline until the next start.
@@ -46,6 +46,9 @@ void WitnessLinkSet::send_claim(const DataLossClaim& claim) {
 }
 
 void WitnessLinkSet::record_leader_contact(const WitnessLink* kept_link) {
+  for (WitnessLink& link : group_links_) {
+    if (&link != kept_link) link.stop();
+  }
   group_links_.remove_if([kept_link](const WitnessLink& link) { return &link != kept_link; });
   membership_version_.reset();
   schedule_group_links();

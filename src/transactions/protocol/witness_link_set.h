@@ -16,8 +16,9 @@ class WitnessLinkSet {
                  Scheduler& scheduler, Network& network, WitnessLink::Observer& observer);
 
   void start();
-  // Call at each answer of the leading manager. Stops all links.
-  void record_manager_answer();
+  void stop();
+  // Call at each answer of the leading manager.
+  void record_manager_answer() { stop(); }
   void set_standby_address(std::string address) { link_.set_standby_address(std::move(address)); }
   ProofReply create_reply(const ProofRequest& request) { return link_.create_reply(request); }
   void send_claim(const DataLossClaim& claim);

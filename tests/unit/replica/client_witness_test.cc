@@ -1,4 +1,5 @@
 // A running client as the only witness of reverted disks.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "protocol/witness_link.h"
@@ -40,6 +41,20 @@ class ClientWitnessTest : public RecoveryCluster {
     for (const ManagerConfig& manager : config_.managers) {
       world_.get_network().partition_hosts(client_process_.get_host_name(), manager.address);
     }
+  }
+
+  // The manager keeps no silent subscription, which would make it repeat each poll.
+  void start_client_without_managers() {
+    coordinator_.reset();
+    world_.run_for(1s);
+    partition_client_from_managers();
+    replace_client();
+    read_counter();
+  }
+
+  void connect_client_to(const TestMachine& machine) {
+    world_.get_network().unblock_link(client_process_.get_host_name(), machine.address);
+    world_.get_network().unblock_link(machine.address, client_process_.get_host_name());
   }
 
   // Restarts every server on `old_disks`, and then the replicas on their current disks.
@@ -144,14 +159,18 @@ SAFETY_RULE_TEST_F(ClientWitnessTest, RestartWaitsForTheAttemptOfAWitnessLink,
 // The client reaches only the sole replica of node 0, and eight other servers are silent.
 class SilentServersTest : public ClientWitnessTest {
  protected:
-  // Returns the disk of node 0 from before an update.
-  SimulatedDisk::Snapshot update_beside_silent_servers(NodeId node_count = 8) {
-    if (machines_.empty()) start_cluster(1, node_count);
-    read_counter();
+  void partition_client_from_other_servers() {
     for (const TestMachine& machine : machines_) {
       if (machine.node_id == 0) continue;
       world_.get_network().partition_hosts(client_process_.get_host_name(), machine.address);
     }
+  }
+
+  // Returns the disk of node 0 from before an update.
+  SimulatedDisk::Snapshot update_beside_silent_servers(NodeId node_count = 8) {
+    if (machines_.empty()) start_cluster(1, node_count);
+    read_counter();
+    partition_client_from_other_servers();
     world_.run_for(40s);
     SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
     increment_counter();
@@ -190,19 +209,72 @@ SAFETY_RULE_TEST_F(SilentServersTest, ClientBehindManySilentHostsIsAsked,
   }
 }
 
-// All replicas share one host name, and so one connection of the client.
-class SharedHostTest : public SilentServersTest {
+class HighUsageNetwork final : public Network {
  public:
-  bool serves_old_bytes(Duration outage) {
+  explicit HighUsageNetwork(Network& network) : network_(network) {}
+
+  std::unique_ptr<Connection> connect(const std::string& address,
+                                      ConnectionHandler& handler) override {
+    return network_.connect(address, handler);
+  }
+  StatusOr<std::unique_ptr<Listener>> listen(const std::string& address,
+                                             AcceptCallback callback) override {
+    return network_.listen(address, std::move(callback));
+  }
+  DescriptorUsage get_descriptor_usage() const override { return DescriptorUsage::kHigh; }
+
+ private:
+  Network& network_;
+};
+
+// All replicas share one host name. The parameters are their number, and the seconds of the outage.
+class SharedHostTest : public SilentServersTest,
+                       public testing::WithParamInterface<std::tuple<NodeId, int>> {
+ protected:
+  void start_shared_host(NodeId node_count, size_t replica_count = 1) {
     add_machine(config_.managers[0].address, std::nullopt);
-    for (NodeId node_id = 0; node_id <= kMaxUngroupedReplicaCount; ++node_id) {
-      TestMachine& machine = add_machine(fmt::format("shared:{}", node_id + 1), node_id);
-      config_.nodes.push_back({kNodeBytes, {{machine.address}}});
-      format_directory(machine, config_.cluster_id);
+    for (NodeId node_id = 0; node_id < node_count; ++node_id) {
+      config_.nodes.push_back({kNodeBytes, {}});
+      for (size_t index = 0; index < replica_count; ++index) {
+        const std::string address = fmt::format("shared:{}", machines_.size());
+        add_machine(address, node_id);
+        config_.nodes.back().replicas.push_back({address});
+      }
+    }
+    for (TestMachine& machine : machines_) {
+      if (machine.node_id) format_directory(machine, config_.cluster_id);
     }
     for (TestMachine& machine : machines_) start_machine(machine);
     replace_client();
     wait_until_healthy();
+  }
+};
+
+TEST_P(SharedHostTest, ClientReachesTheOnlyAnsweringReplicaOfAHost) {
+  const auto [node_count, outage_seconds] = GetParam();
+  start_shared_host(node_count);
+  const SimulatedDisk::Snapshot old_disk = update_beside_silent_servers();
+  get_replica(0).lose_power();
+  world_.run_for(outage_seconds * 1s);
+  restart_on_snapshot(get_replica(0), old_disk);
+  EXPECT_FALSE(can_new_client_read());
+  wait_until_operator_is_needed();
+  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SharedHostTest,
+                         testing::Combine(testing::Values(33, kMaxWitnessGroupCount + 1),
+                                          testing::Values(16, 26)));
+
+// Each function returns whether a restart after `outage` serves old bytes.
+class MissedPollScenario : public SharedHostTest {
+ public:
+  bool restart_with_few_free_descriptors(Duration outage) {
+    start_cluster(1, 64);
+    HighUsageNetwork network(client_process_);
+    const absl::Cleanup destroy_client = [this] { coordinator_.reset(); };
+    coordinator_ = std::make_unique<Coordinator>(config_, client_process_, network);
+    session_id_ = coordinator_->create_session({});
     const SimulatedDisk::Snapshot old_disk = update_beside_silent_servers();
     get_replica(0).lose_power();
     world_.run_for(outage);
@@ -210,16 +282,83 @@ class SharedHostTest : public SilentServersTest {
     return can_new_client_read();
   }
 
+  // The client reaches only two replicas, which share one of its connections.
+  bool restart_beside_leaderless_replica(Duration outage) {
+    start_shared_host(kMaxWitnessGroupCount / 3 + 1, 3);
+    const Snapshots old_disks = take_snapshots();
+    increment_counter();
+    for (TestMachine& machine : machines_) {
+      if (machine.node_id == 0) machine.lose_power();
+      world_.get_network().partition_hosts(client_process_.get_host_name(), machine.address);
+    }
+    world_.get_network().partition_hosts(get_replica(0, 1).address, get_manager().address);
+    world_.run_for(outage);
+    connect_client_to(get_replica(0, 1));
+    connect_client_to(get_replica(2));
+    world_.run_for(5s);
+    for (size_t index = 0; index < machines_.size(); ++index) {
+      if (machines_[index].node_id == 0) restart_on_snapshot(machines_[index], old_disks[index]);
+    }
+    world_.run_for(15s);
+    return can_new_client_read();
+  }
+
  private:
   void TestBody() override {}
 };
 
-TEST(ClientWitnessKnownBugTest, ClientReachesTheOnlyAnsweringReplicaOfAHost) {
-  bool has_served_old_bytes = false;
-  for (const Duration outage : {6s, 16s, 26s}) {
-    has_served_old_bytes |= SharedHostTest().serves_old_bytes(outage);
-  }
+// The link that tries all replicas in turn can reach node 0 by chance.
+constexpr Duration kMissedPollOutages[] = {10s, 30s, 50s, 70s, 90s};
+
+TEST(ClientWitnessKnownBugTest, ClientWithFewFreeDescriptorsIsAsked) {
+  const bool has_served_old_bytes = std::ranges::any_of(kMissedPollOutages, [](Duration outage) {
+    return MissedPollScenario().restart_with_few_free_descriptors(outage);
+  });
   EXPECT_KNOWN_BUG("WIT7", EXPECT_FALSE(has_served_old_bytes));
+}
+
+TEST(ClientWitnessKnownBugTest, ClientLeavesAReplicaThatIsCutOffFromTheLeader) {
+  const bool has_served_old_bytes = std::ranges::any_of(kMissedPollOutages, [](Duration outage) {
+    return MissedPollScenario().restart_beside_leaderless_replica(outage);
+  });
+  EXPECT_KNOWN_BUG("WIT7", EXPECT_FALSE(has_served_old_bytes));
+}
+
+// The client reaches the leader only through the replica of node 1, until just before the poll.
+class RelayedClientTest : public ClientWitnessTest {
+ protected:
+  void SetUp() override {
+    start_cluster(1, 2);
+    start_client_without_managers();
+    const SimulatedDisk::Snapshot old_disk = get_replica(0).disk.take_snapshot();
+    increment_counter();
+    // The replica crashes before its next report.
+    get_replica(0).kill();
+    world_.get_network().partition_hosts(client_process_.get_host_name(), get_replica(0).address);
+    world_.run_for(15s);
+    restart_on_snapshot(get_replica(0), old_disk);
+    world_.run_for(get_poll_delay() - 100ms);
+  }
+
+  void expect_wait_after_interruption() {
+    world_.run_for(1ms);
+    world_.get_network().partition_hosts(client_process_.get_host_name(),
+                                         get_replica(0, 1).address);
+    world_.run_for(200ms);
+    connect_client_to(get_replica(0));
+    EXPECT_FALSE(can_new_client_read());
+    EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
+  }
+};
+
+TEST_F(RelayedClientTest, IsAskedAfterAResetJustBeforeThePoll) {
+  world_.get_network().reset_connections(client_process_.get_host_name());
+  expect_wait_after_interruption();
+}
+
+TEST_F(RelayedClientTest, IsAskedAfterAResetOfItsRelayJustBeforeThePoll) {
+  world_.get_network().reset_connections(get_replica(0, 1).address);
+  expect_wait_after_interruption();
 }
 
 // The parameters are the milliseconds for which the client is idle, and the servers have no power.
@@ -393,6 +532,22 @@ TEST_F(ClientWitnessTest, ClientThatClosesJustBeforeThePollDelaysNoRestart) {
     world_.schedule_task(10ms, [this] { other_clients_.clear(); });
   });
   EXPECT_LT(measure_restart(), get_poll_delay() + 100ms);
+}
+
+TEST_F(ClientWitnessTest, RelayedClientThatClosesJustBeforeThePollDelaysNoRestart) {
+  start_cluster(1, 2);
+  start_client_without_managers();
+  world_.get_network().partition_hosts(client_process_.get_host_name(), get_replica(0).address);
+  world_.run_for(15s);
+  world_.schedule_task(get_poll_delay() - 100ms, [this] {
+    coordinator_->announce_disconnect();
+    world_.schedule_task(10ms, [this] { coordinator_.reset(); });
+  });
+  const WorldTime start_time = world_.get_time();
+  restart_on_snapshot(get_replica(0), get_replica(0).disk.take_snapshot());
+  wait_until([&] { return !get_node_status().is_available; });
+  wait_until_healthy();
+  EXPECT_LT(world_.get_time() - start_time, get_poll_delay() + 100ms);
 }
 
 TEST_F(ClientWitnessTest, SilentClientsDelayARestartByOneMorePoll) {
