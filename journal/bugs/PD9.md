@@ -10,4 +10,4 @@
 
 **Cost.** After a day without samples, it also fires once for an older rollback.
 
-**Test.** `test_rollback_alert_spans_an_outage`.
+**Test.** `test_rollback_alert_spans_an_outage` checks the expression on synthetic series, and `test_rollback_alert_fires_after_a_power_loss` on the exporter's scrapes.

@@ -20,6 +20,8 @@ from loopback_hosts import reserve_hosts
 from mounts import requires_fuse
 from unsynced_updates import UnsyncedUpdates
 
+from promises.alerts import find_firing_alerts
+
 REQUIRED_METRICS = [
     "aborts_total", "checkpoint_age_seconds", "durability_lag_seconds", "replication_lag_records",
     "request_duration_seconds_bucket", "resolution_duration_seconds_bucket", "rollback_depth_max",
@@ -178,6 +180,49 @@ def test_rollback_on_the_crashed_node_alone_is_counted(
             f"http://{exporter_address}/metrics")[1], "the next poll")
         sample = f'\nminitx_last_rollback_epoch{{node="0"}} {rollback_epoch}\n'
         wait_until(lambda: sample in fetch_url(f"http://{exporter_address}/metrics")[1], sample)
+
+
+@requires_fuse
+@pytest.mark.parametrize("replica_count", [1])
+@pytest.mark.parametrize("outage_minutes", [1, 6])
+def test_rollback_alert_fires_after_a_power_loss(
+    cluster, unsynced_updates, exporter_address, tmp_path, outage_minutes
+):
+    """PD9. The timeline for promtool repeats one scrape of the outage outage_minutes times."""
+    scrapes = []
+
+    def record_scrape(pattern):
+        """Appends the first scrape that has a line matching the regular expression `pattern`."""
+        scrapes.append("")
+
+        def has_matching_line():
+            scrapes[-1] = fetch_url(f"http://{exporter_address}/metrics")[1]
+            return re.search(f"^{pattern}$", scrapes[-1], re.MULTILINE)
+
+        wait_until(has_matching_line, f"a scrape with pattern={pattern}")
+
+    def crash_with_notice(client):
+        session, update = client.create_session(), minitx.Minitransaction().add(0, 0, 1)
+        session.execute(update, timeout=60)
+        scrapes.clear()
+        record_scrape("minitx_node_available{.*} 1")
+        unsynced_updates.freeze_disk()
+        with contextlib.suppress(minitx.OutcomeUnknownError, minitx.AbortedError):
+            session.execute(update, ack="early", timeout=1)
+        unsynced_updates.restart_after_power_loss(lambda: record_scrape("minitx_replica_up{.*} 0"))
+        try:
+            session.wait_until_durable(timeout=60)
+        except minitx.RollbackError:
+            return True
+        return False
+
+    with minitx.connect(cluster.cluster_file) as client:
+        wait_until(lambda: crash_with_notice(client), "a rollback notice")
+        record_scrape("minitx_rollbacks_total{.*} 1")
+    initial_scrape, outage_scrape, final_scrape = scrapes
+    timeline = [initial_scrape] * 4 + [outage_scrape] * outage_minutes
+    assert "Work was rolled back" not in find_firing_alerts(tmp_path, timeline)
+    assert "Work was rolled back" in find_firing_alerts(tmp_path, [*timeline, final_scrape])
 
 
 def test_exporter_forgets_canceled_nodes(start_cluster):

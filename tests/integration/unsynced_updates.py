@@ -31,9 +31,10 @@ class UnsyncedUpdates:
     def heal_disk(self):
         self._disk.send_command("heal")
 
-    def restart_after_power_loss(self):
-        """Undoes every update since freeze_disk."""
+    def restart_after_power_loss(self, outage_callback=lambda: None):
+        """Undoes every update since freeze_disk. Calls outage_callback before the restart."""
         self._cut_power()
+        outage_callback()
         self._start_replica()
 
     def _start_replica(self):
