@@ -42,7 +42,7 @@ Suspected bugs, and whether a test reproduced them.
 | Chains of backup, salvage, `enlarge`, `add-nodes` and `load` lose bytes. | Refuted, as far as tried | 69 generations matched in every byte. |
 | Damaged files, read errors, `resume` or `release` under load give a wrong answer. | Refuted, as far as tried | 1.66 million recorded minitransactions under 3,393 faults on 0.5.0 had no violation. |
 | With two reverted hosts, the order of the registrations proves a replaced manager current. | Reproduced | [UW1](bugs/UW1.md) |
-| A client misses a restart's poll if only the leader receives the reset of its connection. | Undecided | `client_poll.pml` fails with `ONE_SIDED_RESET`: the client needs 3.5 s, and the leader repeats a poll for 2.65 s. Two simulated attempts did not show it. |
+| A client misses the poll of a leader that starts just after the client's last heartbeat. | Undecided | The client needs 3.5 s to notice a silent leader, and the first poll can start after 2.65 s. A simulated attempt did not show it. |
 | A restored etcd gives out a revision again. | Reproduced | [ETCD5](bugs/ETCD5.md) |
 | A manager on the copy of a peer's directory counts at once. | Reproduced | [MGR6](bugs/MGR6.md) |
 | A witness arrives after a forced recovery has accepted a reused ballot. | Obsolete | 0.5.0 has no forced recovery. `resume` accepts no loss, and a salvage takes a new cluster id. |
@@ -100,3 +100,4 @@ Tests of the latest fixes left these from reading the code. They are undecided.
 - The identifier of [OP9](bugs/OP9.md) might refuse a backup of 0.2.1 whose nodes have different failure logs.
 - An `exec` during an outage might leave `ENOLCK` on the locks that survive it.
 - A replaced replica was still running at the end of one recorded history with two replicas and a sole manager that was emptied 13 times.
+- `open(O_CREAT)` of an existing file might miss a concurrent write through another name, as an open did in [FV2](bugs/FV2.md).

@@ -4,7 +4,8 @@
  * Time advances in steps of 50 ms, and the node's last replica registers at time 0. One client is
  * the only witness, and that replica relays the poll once the client has connected to it. The client
  * has no server at first, or its connection to the leader fails at any time: silently, or with a
- * reset. With ONE_SIDED_RESET only the leader may receive that reset, which the rule does not cover.
+ * reset, which only the leader may receive. That connection may lead through another replica, which
+ * reports its end to the leader.
  *
  * Checked: the client has answered when the restart continues. Each NO_* macro removes one rule, and
  * must make the assertion fail.
@@ -29,14 +30,10 @@
 #endif
 #ifdef NO_LOST_SUBSCRIPTION
 #define LOSS_INTERVAL 0
-#else
+#elif defined(NO_UNNOTICED_RESET)
 #define LOSS_INTERVAL RECONNECTION_DELAY(1)
-#endif
-#ifdef ONE_SIDED_RESET
-#define MAY_DROP_SILENT_CLIENT true
 #else
-/* The leader's own timeout is longer than the difference of the client's two delays. */
-#define MAY_DROP_SILENT_CLIENT (connect_timer <= ATTEMPT_TIME + CONNECT_TIME)
+#define LOSS_INTERVAL RECONNECTION_DELAY(2)
 #endif
 
 /* The timers count down to 0. */
@@ -75,7 +72,7 @@ end:
      }
   :: d_step { is_link_intact -> is_link_intact = false; connect_timer = SILENCE_TIME + CONNECT_TIME }
   :: d_step { is_link_intact -> is_link_intact = false; connect_timer = ATTEMPT_TIME + CONNECT_TIME; close_subscription() }
-  :: d_step { is_subscribed && !is_link_intact && MAY_DROP_SILENT_CLIENT -> close_subscription() }
+  :: d_step { is_subscribed && !is_link_intact -> close_subscription() }
   :: d_step { !IS_CLIENT_REACHABLE -> is_relayed = true; connect_timer = 0 }
   :: d_step { is_polling && IS_CLIENT_REACHABLE -> has_answered = true }
   :: d_step { /* Other nodes and reconnecting clients may postpone a poll for any time. */

@@ -13,7 +13,9 @@ A full replica that reaches no leader closes its oldest parallel connection for 
 **First attempt (LW2, LW4).** It closed any witness connection, except during a poll. An independent model-run test of that fix found that a replica then closed the only route of a witness, and a reverted node served old bytes.
 And a paused client kept a poll open for ever, so that nothing was closed.
 
+**Still open.** Those first connections can fill a replica too. Closing one could remove the only route of a witness, as in the first attempt.
+
 **Cost.** A process that uses half of its descriptors falls back to the one connection that tries the replicas in turn, and so to the exposure of WIT7.
 A process that opens a quarter of its limit within 2 s can still reach the limit.
 
-**Tests.** `test_clients_without_a_manager_leave_descriptors_free`, `test_full_replica_prefers_clients_to_witnesses`, `ProofRelayTest`.
+**Tests.** `test_clients_without_a_manager_leave_descriptors_free`, `test_full_replica_prefers_clients_to_witnesses`, `ProofRelayTest`. `test_full_replica_without_a_manager_serves_every_client` is an expected failure.

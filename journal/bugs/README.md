@@ -261,7 +261,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [QZ2](QZ2.md) | an empty process that never voted took the vote from the real directory (*partly open*) |
 | [WIT7](WIT7.md) | a client behind silent servers missed the poll of a restart (*partly open*) |
 | [LW3](WIT7.md) | a reset just before the poll hid a witness |
-| [QZ1](QZ1.md) | while no manager led, the clients' witness connections used up descriptors |
+| [QZ1](QZ1.md) | while no manager led, the clients' witness connections used up descriptors (*partly open*) |
 | [LW2, LW4](QZ1.md) | a full replica closed the only connection of a witness, or none at all |
 | [GX9](GX9.md) | after a failed move of the only manager, no manager could run |
 | [CZ5](CZ5.md) | a replica's own delayed registration superseded it |

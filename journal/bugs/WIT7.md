@@ -18,6 +18,7 @@ That showed a further flaw: a busy leader could spend the whole timeout on sendi
 
 **Fourth fix.** With more than 32 replicas, those of one host shared a connection, and the restart waited for only one of its attempts. The 128 connections are now divided among the replicas, and the restart waits for the largest group.
 A group tries one replica per 2 s, also while they refuse it. A replica now tells the leader whether it relays any witness, and of each such connection that ends without a `Disconnect`. The loss of either causes the second poll.
+`client_poll.pml` showed that a reset which only the leader receives needs a longer memory of such losses, 4.9 s in place of 2.65 s. Three simulated attempts did not show that case, so only the model tests it.
 
 **Still open.**
 

@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import minitx
+from known_bugs import expect_known_bug
 from local_cluster import MINITX, REPOSITORY, run_program, wait_until
 
 LIMITED_CLIENTS_PROGRAM = """
@@ -59,7 +60,9 @@ def test_clients_without_a_manager_leave_descriptors_free(start_cluster):
     assert clients.returncode == 0
 
 
-def test_full_replica_prefers_clients_to_witnesses(start_cluster):
+@contextlib.contextmanager
+def fill_replica_with_witnesses(start_cluster, client_count):
+    """Yields clients without a manager, which have not used the cluster's only replica yet."""
     cluster = start_cluster(node_count=1, replica_count=1)
     cluster.stop()
     cluster.add_settings("use_proxy = false")
@@ -68,10 +71,26 @@ def test_full_replica_prefers_clients_to_witnesses(start_cluster):
     pid = cluster.get_primary(0)["pid"]
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(minitx.connect(cluster.cluster_file, timeout=60))
-                   for _ in range(32)]
+                   for _ in range(client_count)]
         cluster.stop("--kill", "--manager", 0)
         # The last quarter of the limit is reserved.
         wait_until(lambda: count_descriptors(pid) >= 96, "a full replica")
+        yield clients
+
+
+def test_full_replica_prefers_clients_to_witnesses(start_cluster):
+    with fill_replica_with_witnesses(start_cluster, 32) as clients:
         # Each client keeps one witness connection beside its parallel one.
         for client in clients[:12]:
             client.create_session().execute(minitx.Minitransaction().add(0, 0, 1), timeout=20)
+
+
+def test_full_replica_without_a_manager_serves_every_client(start_cluster):
+    served_count = 0
+    with fill_replica_with_witnesses(start_cluster, 50) as clients:
+        with contextlib.suppress(minitx.AbortedError):
+            for client in clients:
+                client.create_session().execute(minitx.Minitransaction().add(0, 0, 1), timeout=20)
+                served_count += 1
+    with expect_known_bug("QZ1"):
+        assert served_count == len(clients)

@@ -35,6 +35,7 @@ def test_every_reachable_state_is_safe(model_name, macros):
     ("client_poll.pml", "NO_LOST_SUBSCRIPTION"),
     ("client_poll.pml", "NO_RECONNECTION_DELAY"),
     ("client_poll.pml", "NO_SECOND_POLL"),
+    ("client_poll.pml", "NO_UNNOTICED_RESET"),
 ])
 def test_removed_rule_violates_an_assertion(model_name, macros):
     result = check_model(model_name, macros)

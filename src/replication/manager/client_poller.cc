@@ -98,8 +98,7 @@ void ClientPoller::start_poll() {
   }
   std::vector<NodeId> node_ids = advance_requests(PollState::kQueued, PollState::kRunning);
   is_polling_ = true;
-  is_poll_incomplete_ =
-      client_loss_time_ > scheduler_.get_time() - compute_reconnection_delay(attempt_count_);
+  is_poll_incomplete_ = client_loss_time_ > scheduler_.get_time() - compute_repetition_delay();
   poll_start_time_ = scheduler_.get_time();
   // Sending thousands of requests can take this pass longer than the timeout.
   timer_.start_after(kNextPassDelay, [this] { start_poll_timeout(); });
@@ -122,8 +121,7 @@ void ClientPoller::finish_poll() {
     if (!needs_repetition || request.state != PollState::kRunning || request.is_repeated) continue;
     request.state = PollState::kQueued;
     request.is_repeated = true;
-    // A client needs less than one attempt more to notice that its connection is silent.
-    request.min_start_time = poll_start_time_ + compute_reconnection_delay(attempt_count_ + 1);
+    request.min_start_time = poll_start_time_ + compute_repetition_delay();
   }
   for (const NodeId node_id : advance_requests(PollState::kRunning, PollState::kEnded)) {
     // The callback may erase its request.

@@ -57,6 +57,10 @@ class ClientPoller {
 
   // Returns the time in which a client makes `attempt_count` attempts to connect.
   Duration compute_reconnection_delay(int64_t attempt_count) const;
+  // A client needs less than one attempt more to notice that its connection is silent.
+  Duration compute_repetition_delay() const {
+    return compute_reconnection_delay(attempt_count_ + 1);
+  }
   // Returns the time `timeout` from now, but at most max_client_wait after `start_time`.
   TimePoint compute_deadline(TimePoint start_time, Duration timeout) const;
   // Returns std::nullopt if no request is queued.
