@@ -565,6 +565,8 @@ TEST_F(ClientWitnessTest, SilentClientsDelayARestartByOneMorePoll) {
 TEST_F(ClientWitnessTest, OnePollFindsTheWitnessAmongThousandsOfClients) {
   constexpr size_t kReaderCount = 4000;
   start_cluster(1, 8);
+  // A client that ends without a close would cause a second poll.
+  coordinator_->announce_disconnect();
   coordinator_.reset();
   add_readers(kReaderCount);
   replace_client();
