@@ -1,11 +1,13 @@
 """An update whose call has failed reaches its node after a later update of another mount."""
 
 import contextlib
+import errno
 import os
 import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import MINITX, run_minitx, run_program, wait_until
 from mounts import assert_io_error, mount_file_system, requires_fuse, retry_after_timeout
 
@@ -63,3 +65,26 @@ def test_a_timed_out_update_undoes_no_later_write_of_another_mount(
     # This read waits for the outcome of the update.
     assert retry_after_timeout(os.pread, local, 3, 0) == b"two"
     assert os.fstat(other) == expected
+
+
+@pytest.mark.parametrize("client_timeout", ["10s"])
+def test_a_mount_that_is_cut_off_sends_no_old_bytes(separable_files, tmp_path):
+    def send_bytes(offset):
+        """Returns None after EIO."""
+        with open(tmp_path / "copy", "wb") as copy:
+            try:
+                os.sendfile(copy.fileno(), local, offset, 3)
+            except OSError as error:
+                assert error.errno == errno.EIO
+                return None
+        return (tmp_path / "copy").read_bytes()
+
+    local, other, partition = separable_files
+    wait_until(lambda: send_bytes(0) == b"old", "the cached page")
+    with partition:
+        os.pwrite(other, b"newend", 0)
+        assert send_bytes(0) is None
+        appended_data = send_bytes(3)
+    wait_until(lambda: send_bytes(0) == b"new", "the end of the partition")
+    with expect_known_bug("MZ11"):
+        assert appended_data != b""

@@ -94,6 +94,26 @@ void NoticeService::poll_holds() {
     if (inode.get_type() != S_IFREG) continue;
     const PollPointer poll = find_or_add_poll(inode);
     if (poll->next_time <= now + kMaxSleep) start_task(poll);
+    drop_unconfirmed_pages(*poll);
+  }
+}
+
+void NoticeService::drop_unconfirmed_pages(Poll& poll) {
+  // An expiry can follow the last successful poll after 80% of the client timeout.
+  const Duration max_age = std::max(context_.options.client_timeout / 5 * 3, 2 * kMaxInterval);
+  if (context_.clock.get_time() - poll.confirmation_time < max_age ||
+      std::exchange(poll.dropped_confirmation_time, poll.confirmation_time) ==
+          poll.confirmation_time) {
+    return;
+  }
+  for (const NodePointer& node : context_.nodes.list_open_nodes(poll.inode)) {
+    // A cached descriptor never gets other bytes, so a drop would only end a running program.
+    if (!node->kernel.page_version || node->handle_count == node->cached_handle_count) continue;
+    const fs::Attributes& attributes = node->inode->attributes;
+    // Pages of any other version count as stale.
+    node->kernel.page_version = ~attributes.data_version;
+    context_.requests.start_background_task(
+        cache_.apply_notice(node, {attributes, Clock::Time::min()}));
   }
 }
 
@@ -121,6 +141,7 @@ Task<> NoticeService::poll_once(PollPointer poll) {
   const uint64_t previous_nonce = std::exchange(poll->client_nonce, nonce);
   // No update waits for this mount between its expiry and its next hold.
   const bool has_expired = notice.has_lost_hold || (previous_nonce != 0 && previous_nonce != nonce);
+  poll->confirmation_time = start_time;
   if (!notice.is_pending() && !has_expired) co_return kDone;
   const Observation observed = {notice.attributes, start_time};
   co_await correct_open_nodes(observed);

@@ -34,6 +34,10 @@ class NoticeService {
     // The last open or notice.
     Clock::Time activity_time;
     Clock::Time next_time;
+    // The start of the last poll that has got an answer.
+    Clock::Time confirmation_time = activity_time;
+    // The `confirmation_time` of the last drop_unconfirmed_pages.
+    Clock::Time dropped_confirmation_time = Clock::Time::min();
     bool has_got_notice = false;
     bool is_running = false;
     // The nonce of the client record of the last poll's hold, or 0.
@@ -50,6 +54,8 @@ class NoticeService {
   Task<> wait_for_leases(NodePointer node);
   PollPointer find_or_add_poll(fs::InodeId inode);
   void start_task(const PollPointer& poll);
+  // Updates stop waiting for a mount that is cut off, so its pages must be gone by then.
+  void drop_unconfirmed_pages(Poll& poll);
   // Polls until the interval exceeds that of poll_holds.
   Task<> run_polls(PollPointer poll);
   Task<> poll_once(PollPointer poll);
