@@ -17,7 +17,7 @@ the mount opens the file itself, until the last writer's release. After a create
 |---|---|
 | Open it in the mount itself | Not built. `FUSE_RELEASE` is asynchronous, so an `umount` right after the last close would give `EBUSY`. |
 | Close it at each `FUSE_FLUSH` | Not built. The close of a duplicate would allow a lease. |
-| Also for readers | Not built. A listener of fanotify opens the file for each event, which would cause the next event without end. |
+| Also for readers | **Built, and failed.** It refuses the lease, but a listener of fanotify opens the file for each event, whose guard causes the next event. With a listener that took 50 ms per event, one read gave 93 events in 5 s and did not end, against 1. An open took 2.6 ms against 1.7 ms. |
 | Keep it as a mapping | **A regression, MW1,** which an independent model-run test found before the release: `fuser -k FILE` killed the mount. |
 | Keep it in an unread message of a socket | **A regression, [UW3](UW3.md).** |
 | **Open it in a detached clone of the mount, and register it with an io_uring** | It needs `CAP_SYS_ADMIN` and `CAP_DAC_READ_SEARCH`. |

@@ -557,7 +557,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [APP8](APP8.md) | after 64 closes of files on a down node, every removal and rename of the mount blocked |
 | [APP9](APP9.md) | under a debugger, an append gave `EINTR` and committed |
 | [CALL1](CALL1.md) | two mounts renamed one file to the same name, and both calls succeeded |
-| [CALL2](CALL2.md) | `futimens` and `fchmod` used the owner from before another mount's `chown` (*open*) |
+| [CALL2](CALL2.md) | `futimens` and `fchmod` used the owner from before another mount's `chown` (*open* for `O_PATH`) |
 | [CALL3](CALL3.md) | two processes on one mount locked a directory that another mount had moved |
 | [CALL4](CALL4.md) | `open(O_CREAT)` gives `ESTALE` while another mount recreates a symbolic link of that name (*open*) |
 | [CHK1](CHK1.md) | `fsync` succeeded while a writeback was still only in the mount's memory |

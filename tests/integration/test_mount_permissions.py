@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from known_bugs import expect_known_bug
-from local_cluster import run_program
+from local_cluster import run_program, wait_until
 from mounts import mount_twice, open_descriptor, requires_fuse, start_script
 
 pytestmark = [
@@ -114,15 +114,41 @@ def test_a_new_owner_can_change_the_mode_through_a_descriptor(mount_points):
     assert result == "OK"
 
 
-def test_a_new_owner_can_change_the_mode_of_an_open_directory(mount_points):
+def test_a_new_owner_can_change_the_mode_of_an_open_directory(single_node, mount_points):
     left, right = mount_points
     (right / "directory").mkdir()
     with start_user(left) as run_as_user:
         assert run_as_user("directory = os.open('directory', os.O_RDONLY)") == "OK"
+        # The open does not wait long for its hold.
+        wait_until(lambda: single_node.run_json("fs", "check")["hold_count"] == 1, "the hold")
         os.chown(right / "directory", USER_ID, USER_ID)
-        result = run_as_user("os.fchmod(directory, 0o700)")
-        assert run_as_user("os.fstat(directory); os.fchmod(directory, 0o700)") == "OK"
-    with expect_known_bug("CALL2"):
+        assert run_as_user("os.fchmod(directory, 0o700)") == "OK"
+
+
+def test_directories_that_another_user_lists_and_removes_are_freed(single_node, mount_points):
+    left, right = mount_points
+    for index in range(20):
+        (right / f"{index}/child").mkdir(parents=True)
+        (right / str(index)).chmod(0o777)
+    with start_user(left) as run_as_user:
+        assert run_as_user("directory = os.open('0/child', os.O_RDONLY)") == "OK"
+        for index in range(20):
+            assert run_as_user(f"os.listdir('{index}/child'); os.rmdir('{index}/child')") == "OK"
+            assert run_as_user(f"os.listdir('{index}')") == "OK"
+            (right / str(index)).rmdir()
+        assert run_as_user("assert not os.listdir(directory)") == "OK"
+    wait_until(lambda: single_node.run_json("fs", "check")["inode_count"] == 2, "the releases")
+
+
+def test_a_new_owner_can_change_the_mode_through_a_path_descriptor(mount_points):
+    left, right = mount_points
+    with start_user(left) as run_as_user:
+        assert run_as_user("file = os.open('file', os.O_PATH)") == "OK"
+        os.chown(right / "file", USER_ID, USER_ID)
+        statement = "os.chmod(f'/proc/self/fd/{file}', 0o700)"
+        result = run_as_user(statement)
+        assert run_as_user(f"os.fstat(file); {statement}") == "OK"
+    with expect_known_bug("CALL2", is_race=True):
         assert result == "OK"
 
 

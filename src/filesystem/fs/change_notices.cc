@@ -75,7 +75,9 @@ Task<ReferenceSnapshot> read_references(Volume& volume, InodeId id, const Addres
   const TransactionResult result =
       co_await volume.durable_channel.execute(items, volume.durable_channel.make_deadline());
   const auto inode = parse_bytes<Inode>(result.reads[0]);
-  ReferenceSnapshot snapshot = {.update_count = inode.update_count, .is_complete = true};
+  ReferenceSnapshot snapshot = {
+      .update_count = make_attributes(get_inode_address(id), inode).update_count,
+      .is_complete = true};
   if (!inode.matches(id)) co_return snapshot;
   for (size_t index = 1; index < read_addresses.size(); ++index)
     collect_references(id, read_addresses[index], result.reads[index], snapshot.references);

@@ -148,7 +148,8 @@ Task<> AttributeService::set_attributes(Request& request, FuseNodeId node_id,
   fs::Result<fs::Attributes> current = co_await context_.retry_while_text_busy(make_task).capture();
   if (current.ok() && update.changes.size) {
     co_await notices_.announce_truncation(request, *current, node);
-  } else if (current.ok() && node->is_regular_file() && update.changes.user_id) {
+  } else if (current.ok() && (node->is_regular_file() || node->is_directory()) &&
+             update.changes.user_id) {
     co_await notices_.announce_change(request, inode, node);
   }
   LockedReply reply;

@@ -1,5 +1,7 @@
 #include "mount/directory_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 namespace minitx::mount {
@@ -7,14 +9,52 @@ namespace {
 
 // The offsets 1 and 2 follow "." and "..". Each further one is a cursor of the library plus 2.
 constexpr uint64_t kDotEntryCount = 2;
+// A listing needs no update, so it must also work on full disks.
+constexpr Duration kHoldTimeout = std::chrono::milliseconds(250);
 
 }  // namespace
 
+Task<> DirectoryService::add_hold(std::shared_ptr<Listing> listing) {
+  const absl::Cleanup end_addition = [&] { listing->is_adding_hold = false; };
+  const NodePointer node = listing->node;
+  const Clock::Time start_time = context_.clock.get_time();
+  const fs::OpenOptions options = {.access = fs::OpenAccess::kRead};
+  const auto opened = co_await context_.library.open_inode(node->get_inode_id(), options).capture();
+  if (!opened.ok()) co_return kDone;
+  if (listing->is_closed) {
+    references_.start_close(node->get_inode_id(), options.access);
+    co_return kDone;
+  }
+  listing->has_hold = true;
+  node->inode->watched_node_ids.insert(node->id);
+  notices_.start_polling(node->get_inode_id());
+  const Observation observed = {*opened, start_time};
+  co_await cache_.apply_attributes(node, observed);
+  co_return kDone;
+}
+
+void DirectoryService::close_listing(Listing& listing) {
+  listing.is_closed = true;
+  --listing.node->handle_count;
+  if (listing.has_hold)
+    references_.start_close(listing.node->get_inode_id(), fs::OpenAccess::kRead);
+}
+
 Task<> DirectoryService::open_directory(Request& request, FuseNodeId node_id) {
-  const NodePointer& node = context_.nodes.get_node(node_id);
+  const auto listing = std::make_shared<Listing>(Listing{context_.nodes.get_node(node_id)});
+  ++listing->node->handle_count;
+  // The cached owner refuses neither root nor that owner.
+  const uint32_t user_id = request.get_caller().user_id;
+  if (user_id != 0 && user_id != listing->node->kernel.attributes.user_id) {
+    listing->is_adding_hold = true;
+    context_.requests.start_background_task(add_hold(listing));
+    const std::function<bool()> is_finished = [&] { return !listing->is_adding_hold; };
+    co_await context_.clock.wait_until(is_finished, kHoldTimeout);
+  }
   if (request.send_reply(OpenReply{++last_handle_id_})) {
-    listings_[last_handle_id_] = std::make_shared<Listing>(Listing{node});
-    ++node->handle_count;
+    listings_[last_handle_id_] = listing;
+  } else {
+    close_listing(*listing);
   }
   co_return kDone;
 }
@@ -56,7 +96,7 @@ Task<> DirectoryService::read_directory(Request& request, HandleId handle_id, ui
 }
 
 Task<> DirectoryService::release_directory(Request& request, HandleId handle_id) {
-  --listings_.extract(handle_id).mapped()->node->handle_count;
+  close_listing(*listings_.extract(handle_id).mapped());
   request.send_success();
   co_return kDone;
 }

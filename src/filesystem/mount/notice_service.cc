@@ -62,7 +62,7 @@ Task<> NoticeService::wait_for_mounts(Request& request, fs::InodeId inode, NodeP
 }
 
 Task<> NoticeService::wait_for_leases(NodePointer node) {
-  if (node->handle_count == 0) co_return kDone;
+  if (node->handle_count == 0 || node->is_directory()) co_return kDone;
   co_return co_await context_.kernel.break_leases(context_.nodes.get_location(*node));
 }
 
@@ -91,7 +91,7 @@ void NoticeService::poll_holds() {
   // An inode without a handle has a hold too, if the kernel still knows it after its removal.
   const Clock::Time now = context_.clock.get_time();
   for (const fs::InodeId inode : context_.library.list_held_inodes()) {
-    if (inode.get_type() != S_IFREG) continue;
+    if (inode.get_type() != S_IFREG && inode.get_type() != S_IFDIR) continue;
     const PollPointer poll = find_or_add_poll(inode);
     if (poll->next_time <= now + kMaxSleep) start_task(poll);
     drop_unconfirmed_pages(*poll);

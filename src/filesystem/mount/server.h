@@ -52,7 +52,7 @@ struct Server {
   HelperService helpers = HelperService(context);
   AttributeService attributes = {context, cache, notices, references, walks, moves};
   XattrService xattrs = XattrService(context);
-  DirectoryService directories = DirectoryService(context);
+  DirectoryService directories = {context, cache, notices, references};
   LockService locks = {context, cache};
   FileService files = {context, cache, notices, references, open_retries, locks};
   LookupService lookups = {context, cache, references, open_retries, walks, moves};
