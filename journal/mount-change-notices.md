@@ -39,13 +39,13 @@ Without that bound, an independent model-run test got `EIO` for each write in su
 
 | Case | Why |
 |---|---|
-| An update that *races* another mount's: the offset after an append (KB15), `RWF_APPEND` and `RWF_NOAPPEND` (KB2), `EINTR` at the old end (TRUNC1) | FUSE forces these; see below. |
-| A mount that has expired ([MZ11](bugs/MZ11.md)) | A paused process cannot correct its kernel, and no page or size of FUSE has a timeout that these calls check. |
-| A truncation during a truncation of the other mount | FUSE forces it; see [MZ9](bugs/MZ9-MZ10.md). |
+| An update that *races* another mount's: the offset after an append (KB15), `RWF_APPEND` and `RWF_NOAPPEND` (KB2), `EINTR` at the old end (TRUNC1) | The notices come too late; see below. |
+| A mount that has expired ([MZ11](bugs/MZ11.md)) | One that is cut off drops its pages. A paused process cannot correct its kernel, and no page or size of FUSE has a timeout that these calls check. |
+| A truncation during a truncation of the other mount | Likewise; see [MZ9](bugs/MZ9-MZ10.md). |
 | An update that has timed out | Its caller got `EIO`. The poll of each open file still applies it within 10 s. |
 
 In a race, two kernels both have the size `n`, and each starts a write before either mount has got a request. `fuse_direct_write_iter` calls `generic_write_checks`, which fixes the offset of an append
-at `i_size`, before its first request. So no protocol between the mounts can precede that choice, and the second write arrives with the offset `n` although the file has grown.
+at `i_size`, before its first request. So the second write arrives with the offset `n` although the file has grown. Only an [unbuilt write token](mount-kernel-limits.md#unbuilt-designs) could precede that choice.
 
 - With `O_APPEND` it must succeed (R2). `fuse_direct_io` then adds the reply's count to `n`, and a larger count gives `EIO`.
 - Without `O_APPEND`, `fuse_write_flags` gives a `write` and an `RWF_APPEND` the same request. One must overwrite and the other must not, so only an error is right for both.

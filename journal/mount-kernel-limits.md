@@ -4,6 +4,8 @@ The design of the [rebuilt mount](mount-without-dirty-pages.md) called eight kno
 each. It read the source of Debian's Linux 6.12, and ran a small raw-protocol FUSE server on Linux 7.3 and on Debian's 6.1.0-61 under QEMU.
 The two kernels gave the same results unless a row says otherwise.
 
+The observations below hold, but a second check showed that [several of these bugs are not forced](#unbuilt-designs).
+
 ## Confirmed
 
 | Issue | Source | Probe |
@@ -106,3 +108,14 @@ Write-only descriptors are now polled too, so the old size is at most 10 s old.
 After a failed asynchronous write, the kernel truncates the file to its own size, also if the write sent no request. That request equals an `ftruncate`.
 The resulting `EINTR` is not forced, except in a race: an `ftruncate` first sends `FUSE_GETXATTR`, during which the mount could correct the size. An attempt did so, and at least 10 of 20 such calls then succeeded at once, against none.
 It is not kept: with it, `test_sendfile_ends_at_the_size_after_an_append_races_a_truncation` failed in 7 of 96 runs, and without it in none of 64. That was a bug of page fills, which [FZ6](bugs/FZ6.md) describes. The change notices have since made the attempt unnecessary.
+
+## Unbuilt designs
+
+A second model-run check tried to refute the claims above. Its probes ran a raw FUSE server on Linux 7.3, and show only the kernel's behavior. **None of these designs was built into the mount, so these bugs are open, not impossible to fix.**
+
+| Bugs | Design | Probe | Expected cost and remainder |
+|---|---|---|---|
+| KB2, the offset of KB15, the interleaving of MNT5 and W33; by reading, TRUNC1 and MZ9 too | A write token. `fuse_direct_write_iter` takes the inode lock before it selects the offset. While several mounts have a file open for writing, each one without the token keeps that lock, by not answering a helper's empty `FUSE_SETATTR`. With the token it replies with the current size. It gives the token up at its next helper's request, which is between two system calls. | `RWF_APPEND` behind the helper arrived at the new size, and its offset afterwards was right. The control had both wrong. | A waiting writer sends no request, so the token must rotate on a timer, and writers wait for it without being killable. Readers and crashes still see part of a split write. An expired mount stays outside. |
+| MX4, and MNT14 for updates of a directory | Give `ESTALE` to a request that waits under the kernel's lock and has changed nothing. The kernel unlocks and repeats the call, whose first `FUSE_GETATTR` can then wait without a lock. | In an outage of 3 s, another rename took 1 ms against 2.7 s, and the first one still succeeded. Only `FUSE_RENAME` was probed. | The kernel repeats a call once, and `mkdir` not after a failed lookup. A commit that is sent, and a caller without a thread id, still wait under the lock. |
+| `getcwd` of KB15 | Poll the name of each known directory, or make a directory's rename wait for notices. | None | The first only bounds the delay. The second needs a timeout, because two renaming mounts each have their rename lock. |
+| Directory locks of KB15, in part | At `FUSE_OPENDIR`, ask the other mounts whether their kernel has a lock on the directory, and let a helper take the same lock. | None | Two opens before either lock stay forced. |

@@ -7,9 +7,9 @@ call that finds a conflict now makes an announcement as in [FS1](FS1.md), which 
 (`test_a_lock_is_free_when_its_close_returns`). A refusal therefore takes up to 200 ms, and 1 s if a mount with the file open is dead. The leases also
 correct the offset after an append that races no other (`test_appends_in_turn_start_at_the_size`).
 
-The rest stays open. The reasons come from the source of Linux 6.12.
+The rest stays open. The reasons come from the source of Linux 6.12, and a later check found [unbuilt designs](../mount-kernel-limits.md#unbuilt-designs) for some.
 
-| Bug | Why the mount cannot fix it |
+| Bug | Obstacle |
 |---|---|
 | A directory's lock is local to a mount | `fuse_dir_operations` has neither `flock` nor `lock`, so no request is sent. Both kinds of lock succeeded on a paused mount. |
 | The offset after a racing append is stale | `fuse_direct_write_iter` takes it from the kernel's size before any request, and the reply has only a count. |

@@ -28,4 +28,4 @@ expects a full count from a regular file would lose the rest, also on a single m
 **Tests.** `test_a_split_write_is_atomic`, `test_an_append_of_many_buffers_is_atomic`.
 
 **Not tried.** The rebuilt mount reads no caller's memory, so each write above one request is split again. It could keep other mounts' writes out with a lock from the first part until a helper gets the kernel's inode lock.
-Any request of 256 bytes can be a first part, so nearly each write would take that lock.
+Any request of 256 bytes can be a first part, so nearly each write would take that lock. A [write token](../mount-kernel-limits.md#unbuilt-designs) is another unbuilt design.

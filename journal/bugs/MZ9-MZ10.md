@@ -11,9 +11,9 @@
 **Fix.** A hold has a second count, which its mount stores once such calls have ended and the size is reloaded. A truncation awaits that count, and repeats its notice until then. Writes await only the first count, so the waits form no cycle.
 A truncation waits in the same way for the writes through other names on its own mount.
 
-**What remains.** While a mount's own truncation is running, its kernel can miss another one that has returned. FUSE forces that. `fuse_do_setattr` sets `FUSE_I_SIZE_UNSTABLE` before its request. Until the reply,
+**What remains.** While a mount's own truncation is running, its kernel can miss another one that has returned. `fuse_do_setattr` sets `FUSE_I_SIZE_UNSTABLE` before its request. Until the reply,
 `fuse_change_attributes_i` and `fuse_read_update_size` change nothing, and `FUSE_NOTIFY_STORE` only raises the size. If two kernels are in that state, the call that gets the first reply returns while the other kernel has the old size.
-The only alternative is to fail one of two racing truncations, and the kernel does not repeat an `ftruncate`.
+Failing one of two racing truncations is no option, because the kernel does not repeat an `ftruncate`. FUSE does not force the bug, though: a [write token](../mount-kernel-limits.md#unbuilt-designs) would keep two kernels out of that state. It was not built.
 
 **Cost.** A truncation that races another mount's write waits for that write, and for one more notice.
 
