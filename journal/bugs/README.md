@@ -669,6 +669,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [KW1, KW2, KW6](KW1-KW2-KW6.md) | after a failed `stat`, SQLite skipped a journal in a second thread, or removed it |
 | [MW4](MW4.md) | SQLite tore a transaction whose journals are on two mounts (*open* for hidden callers and dead mounts) |
 | [WX1](WX1.md) | beside clients, `fs check` called a damaged file system consistent |
+| [FV5](FV5.md) | after a publication, `sendfile` on a mount copied the external file as an empty one |
 | [FW1](FW1.md) | `mkdir` of a moved directory's name gave `ESTALE` beside other updates (*open* for a directory in use) |
 | [FV1](FV1.md) | a running mount lost a removed open file after an outage |
 | [FV2](FV2.md) | `sendfile` through a hard link that was just opened missed a write |

@@ -221,6 +221,19 @@ Task<> announce_change(Volume& volume, InodeId inode, ChangeKind kind,
   co_return kDone;
 }
 
+Task<> wait_for_mounts(Volume& volume, InodeId inode, ChangeKind kind) {
+  bool has_timed_out = false;
+  const Deadline deadline = volume.channel.make_deadline();
+  const std::function<bool()> is_cancelled = [&] {
+    return has_timed_out = Deadline::clock::now() >= deadline;
+  };
+  co_await announce_change(volume, inode, kind, is_cancelled);
+  if (!has_timed_out) co_return kDone;
+  co_return make_errno(
+      EIO, "the update has committed, but a mount with the open file is silent: inode_number={}",
+      inode.number);
+}
+
 Task<ChangeNotice> read_change_notice(Volume& volume, InodeId id) {
   const auto use = volume.state.inode_uses.find(id.generation);
   if (use == volume.state.inode_uses.end() || use->second.holds.empty())

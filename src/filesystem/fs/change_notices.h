@@ -10,9 +10,20 @@
 // count, so the waits form no cycle. journal/mount-change-notices.md has the alternatives.
 #pragma once
 
-#include "fs/volume.h"
+#include "fs/transaction.h"
 
 namespace minitx::fs {
+
+// Runs `attempt`, and sets `is_open_on_mount` if its file may be.
+template <typename T>
+Task<T> detect_mounts(Transaction& transaction, Task<T> attempt, bool& is_open_on_mount) {
+  T result = co_await attempt;
+  is_open_on_mount |= transaction.get_history().is_open_on_mount;
+  co_return result;
+}
+
+// Like announce_change, for a library client. Fails with EIO at its timeout.
+Task<> wait_for_mounts(Volume& volume, InodeId inode, ChangeKind kind);
 
 // MountInterface documents these functions.
 Task<> announce_change(Volume& volume, InodeId inode, ChangeKind kind,

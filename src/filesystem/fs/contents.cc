@@ -141,6 +141,7 @@ Task<bool> change_external_size(Transaction& transaction, InodeUpdate update, ui
   if (auto error = check_external_range(size, 0)) co_return *error;
   const InodeId id = update.id;
   const Inode inode = co_await load_external_file(transaction, id);
+  check_mount_flag(transaction, id, inode);
   if (auto error = apply_options(transaction, update, inode)) co_return *error;
   const ByteRange range = {size, kMaxExternalBytes};
   const std::optional<uint64_t> stop_offset =

@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "fs/change_notices.h"
 #include "fs/external_files.h"
 #include "fs/liveness.h"
 #include "fs/names.h"
@@ -11,6 +12,7 @@
 #include "fs/pool_catalog.h"
 #include "fs/references.h"
 #include "fs/sweeper.h"
+#include "fs/write_denial.h"
 #include "minitx/fs/file_system.h"
 
 namespace minitx::fs {
@@ -202,6 +204,7 @@ Task<> add_publication(Transaction& transaction, InodeId id,
                        std::optional<uint64_t> expected_data_version) {
   if (auto error = check_extent_list(extents)) co_return *error;
   const Inode inode = co_await load_external_file(transaction, id);
+  check_mount_flag(transaction, id, inode);
   if (expected_data_version) {
     if (auto error = check_data_version(transaction, id, inode, *expected_data_version))
       co_return *error;
@@ -290,18 +293,23 @@ Task<UnlinkedInode> publish_once(Transaction& transaction,
   const bool is_complete = co_await is_published(transaction, extents, arguments);
   if (!is_complete) co_return co_await publish(transaction);
   forget_allocations(transaction.get_volume(), extents);
+  transaction.get_history().is_open_on_mount = true;
   // The earlier call may have left a hold on the file that it replaced.
   request_repair(transaction.get_volume());
   co_return std::nullopt;
 }
 
-// Runs `publish`, unless it repeats a call with an unknown outcome that has committed.
-Task<> run_publication(Volume& volume, const std::vector<WrittenExtent>& extents, Bytes arguments,
-                       const PublicationStage& publish) {
+// Runs `publish`, unless it repeats a call with an unknown outcome that has committed. Then waits
+// for the mounts that have `inode` open.
+Task<> run_publication(Volume& volume, InodeId inode, const std::vector<WrittenExtent>& extents,
+                       Bytes arguments, const PublicationStage& publish) {
+  bool is_open_on_mount = false;
   const auto stage = [&](Transaction& transaction) {
-    return publish_once(transaction, extents, arguments, publish);
+    return detect_mounts(transaction, publish_once(transaction, extents, arguments, publish),
+                         is_open_on_mount);
   };
   const auto result = co_await run_removal(volume, stage).capture();
+  if (result.ok() && is_open_on_mount) co_await wait_for_mounts(volume, inode, ChangeKind::kOther);
   if (result.ok()) co_return kDone;
   Error error = result.error();
   for (const WrittenExtent& written : extents) {
@@ -355,7 +363,7 @@ Task<> FileSystem::publish_extents(InodeId inode, std::vector<WrittenExtent> ext
   const PublicationStage publish = [&](Transaction& transaction) {
     return commit_publication(transaction, inode, extents, expected_data_version);
   };
-  co_return co_await run_publication(*volume_, extents, encode_publication(inode, extents),
+  co_return co_await run_publication(*volume_, inode, extents, encode_publication(inode, extents),
                                      publish);
 }
 
@@ -370,7 +378,7 @@ Task<> FileSystem::publish_and_rename(InodeId inode, std::vector<WrittenExtent> 
                                          {new_directory, new_name}, mode);
   };
   const Bytes arguments = encode_publication(inode, extents, {new_directory, new_name});
-  co_return co_await run_publication(*volume_, extents, arguments, publish);
+  co_return co_await run_publication(*volume_, inode, extents, arguments, publish);
 }
 
 Task<> FileSystem::cancel_extent(ExtentAllocation allocation) {

@@ -33,27 +33,6 @@ Task<T> fail_task(Error error) {
   co_return error;
 }
 
-// Runs `attempt`, and sets `is_open_on_mount` if its file may be.
-template <typename T>
-Task<T> detect_mounts(Transaction& transaction, Task<T> attempt, bool& is_open_on_mount) {
-  T result = co_await attempt;
-  is_open_on_mount |= transaction.get_history().is_open_on_mount;
-  co_return result;
-}
-
-Task<> wait_for_mounts(Volume& volume, InodeId inode, ChangeKind kind) {
-  bool has_timed_out = false;
-  const Deadline deadline = volume.channel.make_deadline();
-  const std::function<bool()> is_cancelled = [&] {
-    return has_timed_out = Deadline::clock::now() >= deadline;
-  };
-  co_await announce_change(volume, inode, kind, is_cancelled);
-  if (!has_timed_out) co_return kDone;
-  co_return make_errno(
-      EIO, "the update has committed, but a mount with the open file is silent: inode_number={}",
-      inode.number);
-}
-
 // Like run_transaction and run_content_steps, and then waits for the mounts that have `inode` open.
 template <typename Stage>
 std::invoke_result_t<Stage, Transaction&> run_announced_transaction(Volume& volume, InodeId inode,

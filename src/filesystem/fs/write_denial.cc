@@ -44,15 +44,19 @@ Task<Inode> load_writable_file(Transaction& transaction, InodeId id) {
   } else {
     co_await expect_count_sign(transaction, id, inode, -1);
   }
+  if (inode.reference_count > 0) check_mount_flag(transaction, id, inode);
+  co_return inode;
+}
+
+void check_mount_flag(Transaction& transaction, InodeId id, const Inode& inode) {
   // A mount announces each of its updates.
-  if (inode.reference_count == 0 || transaction.get_volume().state.is_mount) co_return inode;
+  if (transaction.get_volume().state.is_mount) return;
   if ((inode.flags & kMountFlag) != 0) {
     transaction.get_history().is_open_on_mount = true;
   } else {
     transaction.expect(MINITX_INODE_FIELD(id, flags), view_bytes(uint8_t{0}),
                        view_bytes(kMountFlag));
   }
-  co_return inode;
 }
 
 Task<> count_added_hold(Transaction& transaction, InodeId id, const Inode& inode, StateKind kind) {

@@ -11,9 +11,11 @@
 namespace minitx::fs {
 
 // Like load_regular_file, and expects that no client executes the file. Fails with ETXTBSY. If the
-// result has no reference, it expects that too. Outside a mount, it sets
-// AttemptHistory::is_open_on_mount unless it expects that no mount has the file open.
+// result has no reference, it expects that too. Otherwise it calls check_mount_flag.
 Task<Inode> load_writable_file(Transaction& transaction, InodeId id);
+// Outside a mount, sets AttemptHistory::is_open_on_mount, or expects that no mount has ever opened
+// the file.
+void check_mount_flag(Transaction& transaction, InodeId id, const Inode& inode);
 
 // These two functions account for a hold in the count. The first fails with ETXTBSY if the count
 // has the opposite sign.

@@ -52,6 +52,26 @@ TEST_F(FileServiceTest, TheKernelHasTheSizeAfterAnAppendOfALibraryClient) {
   EXPECT_EQ(kernel_.inodes[node_id_].size, 1);
 }
 
+TEST_F(FileServiceTest, TheKernelHasTheSizeAfterAPublication) {
+  const std::unique_ptr<fs::FileSystem> client = open_file_system();
+  const fs::Pool pool = run_task(client->create_pool("disks", 1 << 30, 4096));
+  const fs::InodeId file = run_task(client->create(root_, "external", {.pool = pool.id})).inode;
+  const auto allocate_block = [&](uint64_t offset) {
+    return std::vector<fs::WrittenExtent>{
+        {run_task(client->allocate_extent(file, 4096)), offset, 4096}};
+  };
+  // The client then caches an inode that no mount has opened.
+  run_task(client->publish_extents(file, allocate_block(0)));
+  const FuseNodeId node_id = get_node_id("external");
+  open_file(node_id, O_RDONLY);
+  run_task(client->publish_extents(file, allocate_block(4096)));
+  EXPECT_EQ(kernel_.inodes[node_id].size, 8192);
+  run_task(client->publish_and_rename(file, allocate_block(8192), root_, "external", root_, "new"));
+  EXPECT_EQ(kernel_.inodes[node_id].size, 12288);
+  run_task(client->truncate(file, 1));
+  EXPECT_EQ(kernel_.inodes[node_id].size, 1);
+}
+
 TEST_F(FileServiceTest, AnOpenGetsTheSizeOfAConcurrentWriteThroughAnotherName) {
   run_task(fs_->link(file_, root_, "link"));
   const FuseNodeId link_id = get_node_id("link");
