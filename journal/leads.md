@@ -101,3 +101,9 @@ Tests of the latest fixes left these from reading the code. They are undecided.
 - An `exec` during an outage might leave `ENOLCK` on the locks that survive it.
 - A replaced replica was still running at the end of one recorded history with two replicas and a sole manager that was emptied 13 times.
 - `open(O_CREAT)` of an existing file might miss a concurrent write through another name, as an open did in [FV2](bugs/FV2.md).
+
+The simulator's `disk_loss` profile missed its limit of 10 s in 3 of 15,000 seeds, without a loss. The traces show these delays, which are not fixed.
+
+- A replica that switches from a direct connection to its proxy registers again, and postpones the poll of the clients.
+- Beside a manager that has lost power, such a replica took over 5 s to find the leader again.
+- Both polls of the clients took 9.1 s, which left too little time for the catch-up.

@@ -7,4 +7,6 @@
 
 **Fix.** After its 60 s it does the same, but only if the other managers with a stored state are no majority. Any other timeout still fails the seed, and the cluster must then become healthy as before.
 
+A search of `disk_loss` showed two more wrong expectations. It required a complete survivor beside a reverted host under a new leader, which [RW2](RW2.md) does not promise. It also counted a manager as sound that had started 50 ms earlier and stored nothing yet.
+
 **Test.** Seeds 3006225, 3036995, 3039386 and 3053148 reach that state, until a change of the product shifts their schedules.

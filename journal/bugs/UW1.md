@@ -16,6 +16,8 @@ A restarted replica of a node that has half of its copies needs no absent replic
 
 **Rejected.** Refusing `replace` while the proof is missing. The reverted copy may register only after the replacement.
 
+**Failed attempt.** Forgetting the hosts only every 2.5 s. The simulator then refused `resume` after a second fault within that time, in some seeds of `disk_loss`; see `RevertedHostIsForgottenAsSoonAsEveryNodeServes`.
+
 **Cost.** One write of the managers per reverted host, and one to forget them. Without etcd, under a leader that has never seen every node serve, `resume` from one copy must also name the absent replicas of other nodes; `status` prints them.
 A reverted host that has caught up still disqualifies its nodes until every node serves, and so do their former addresses.
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <deque>
 
+#include "config/address.h"
 #include "protocol/message_channel.h"
 #include "simulator/fault_script.h"
 #include "simulator/salvage_tool.h"
@@ -90,7 +91,13 @@ class DiskLoss : FaultScript {
     const WorldTime copy_time = state_.world.get_time() - kMaxSyncLag;
     advance_watermarks();
     if (!wait_until_intact()) return;
+    // A manager that has just started for the first time would be one more empty disk.
+    if (!state_.scenario.uses_shared_store &&
+        !std::ranges::all_of(managers_, &ManagerHost::has_stored_state)) {
+      state_.world.run_for(kManagerStoreTime);
+    }
     draw_faults();
+    initial_leader_ = find_leader();
     stop_servers_after_partition();
     const Snapshots current_disks = take_snapshots(cluster_.get_hosts());
     for (const ServerFault* fault : faults_) {
@@ -192,6 +199,7 @@ class DiskLoss : FaultScript {
     std::vector<Host*> side = {isolated_replica_};
     if (managers_.size() > 2 && random_.draw_chance(0.5)) side.push_back(managers_[0].get());
     if (!hides_last_updates_ && random_.draw_chance(0.3)) side.clear();
+    if (side.size() > 1) initial_leader_ = nullptr;
     set_partition(side, true);
     if (!hides_last_updates_ && random_.draw_chance(0.7)) run_burst({300ms, 800ms});
     run_burst({100us, random_.draw_choice<Duration>({5ms, 50ms, 100ms})});
@@ -202,8 +210,10 @@ class DiskLoss : FaultScript {
                     kDiskFaultNames.at(static_cast<size_t>(fault->kind)));
     }
     if (random_.draw_chance(hides_last_updates_ ? 0.8 : 0.3)) {
+      initial_leader_ = nullptr;
       crash_hosts(cluster_.get_hosts());
     } else if (random_.draw_chance(0.3)) {
+      initial_leader_ = nullptr;
       stop_gracefully();
     }
     for (const DiskFault kind : {kAbsent, kDestroyed, kEmpty, kReverted}) {
@@ -274,14 +284,25 @@ class DiskLoss : FaultScript {
     observe_nodes("restart_waits", must_serve, [] {});
   }
 
+  bool has_replica_on_reverted_host(const NodeFaults& node) const {
+    return std::ranges::any_of(select_hosts(kReverted), [&](const Host* reverted) {
+      return std::ranges::any_of(node.replicas, [&](const ServerFault& replica) {
+        return get_address_host(replica.host->get_address()) ==
+               get_address_host(reverted->get_address());
+      });
+    });
+  }
+
   bool has_running_survivor(NodeId node_id) const {
     const Manager* leader = find_leader();
     if (leader == nullptr || loses_manager_state_) return false;
     // Without half of one node, the lost replicas may have approved a move of the managers.
-    if (!state_.scenario.uses_shared_store &&
-        std::ranges::none_of(nodes_, &NodeFaults::has_half_running)) {
-      return false;
-    }
+    // Beside a reverted host, only voters that have kept their sessions rule that out.
+    const auto is_proof = [&](const NodeFaults& node) {
+      return node.has_half_running() &&
+             (leader == initial_leader_ || !has_replica_on_reverted_host(node));
+    };
+    if (!state_.scenario.uses_shared_store && std::ranges::none_of(nodes_, is_proof)) return false;
     const FailureEntry* entry = leader->get_failure_log().find_latest_entry(node_id);
     // After a loss of the managers' state in an earlier round, only a new election is a proof.
     if (entry == nullptr || entry->ballot <= state_.ballots_at_manager_loss[node_id]) return false;
@@ -308,6 +329,7 @@ class DiskLoss : FaultScript {
       send_request(request);
       state_.world.run_for(
           random_.draw_duration({0ms, random_.draw_choice<Duration>({5ms, 80ms})}));
+      initial_leader_ = nullptr;
       restart_random_servers();
     }
     const auto must_serve = [&](NodeId node_id) {
@@ -471,6 +493,8 @@ class DiskLoss : FaultScript {
   std::vector<ServerFault*> faults_;
   ServerHost* isolated_replica_ = nullptr;
   bool loses_manager_state_ = false;
+  // The leader before the faults. Null once a manager is cut off, or sound servers have restarted.
+  const Manager* initial_leader_ = nullptr;
   std::set<NodeId> served_node_ids_;
   SimulatedProcess operator_process_{state_.world, "recovery-operator"};
   std::deque<MessageChannel> channels_;

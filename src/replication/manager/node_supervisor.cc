@@ -142,6 +142,10 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
   }
   record_lsns(index, old_status);
   record_reverted_host(index);
+  if ((is_voter(report.status) && !is_voter(old_status)) ||
+      (report.status.is_serving && !old_status.is_serving)) {
+    host_.handle_service_gain();
+  }
   if (report.status.ballot > get_issued_ballot()) {
     keeper_.modify_state().ballots[node_id_].ballot = std::min(report.status.ballot, kMaxBallot);
   }

@@ -29,6 +29,8 @@ class NodeSupervisor {
     virtual bool is_adopting_state() const = 0;
     virtual bool is_stopping() const = 0;
     virtual void handle_node_confirmation() = 0;
+    // A replica has become a voter, or has started to serve.
+    virtual void handle_service_gain() = 0;
     // Returns CurrentBallot::round.
     virtual uint64_t get_round() const = 0;
     // Returns the best proof among the nodes that satisfy `has_quorum`, which means that replicas

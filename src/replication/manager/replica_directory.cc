@@ -141,6 +141,10 @@ bool ReplicaDirectory::is_every_node_serving() const {
   return std::ranges::all_of(supervisors_, &NodeSupervisor::is_serving);
 }
 
+void ReplicaDirectory::handle_service_gain() {
+  trust_timer_.defer([this] { update_trusted_voters(); });
+}
+
 void ReplicaDirectory::update_trusted_voters() {
   if (!is_every_node_serving()) return;
   if (!keeper_.get_state().reverted_hosts.empty()) keeper_.modify_state().reverted_hosts.clear();

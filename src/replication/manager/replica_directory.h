@@ -100,6 +100,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   };
 
   void handle_node_confirmation() override;
+  void handle_service_gain() override;
   uint64_t get_round() const override { return round_; }
   std::vector<std::string> get_reverted_hosts() const;
   bool is_every_node_serving() const;
@@ -180,6 +181,7 @@ class ReplicaDirectory final : private NodeSupervisor::Host {
   uint64_t round_ = 0;
   Timer round_timer_{scheduler_};
   Timer confirmation_timer_{scheduler_};
+  Timer trust_timer_{scheduler_};
   SuccessionCheck succession_check_{scheduler_, [this](uint64_t probe_id, size_t max_node_count) {
                                       send_probe(probe_id, max_node_count);
                                     }};

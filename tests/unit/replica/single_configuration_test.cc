@@ -456,6 +456,21 @@ TEST_F(RevertedHostTest, ProofWaitsForTheLastRegistration) {
   EXPECT_FALSE(becomes_voter(get_replica(1)));
 }
 
+TEST_F(SingleConfigurationTest, RevertedHostIsForgottenAsSoonAsEveryNodeServes) {
+  start_cluster(3, 2);
+  const SimulatedDisk::Snapshot old_disk = get_replica(1, 1).disk.take_snapshot();
+  for (const NodeId node_id : {0, 1}) increment_counter(node_id);
+  world_.run_for(3s);
+  restart_on_snapshot(get_replica(1, 1), old_disk);
+  ASSERT_TRUE(becomes_voter(get_replica(1, 1)));
+  world_.run_for(100ms);
+  for (TestMachine* machine : {&get_manager(), &get_replica(1), &get_replica(2)}) machine->kill();
+  start_machine(get_manager());
+  for (const size_t index : {1, 2}) restart_on_snapshot(get_replica(index), {});
+  expect_resume({&get_replica(1), &get_replica(2)});
+  EXPECT_EQ(read_counter(), 1);
+}
+
 TEST_F(SingleConfigurationTest, ResumeNamesAnAbsentReplicaOfAnotherNodeAfterARestart) {
   start_cluster(3, 2);
   increment_counter();
