@@ -2,14 +2,16 @@
 
 import contextlib
 import os
+import resource
 import shutil
 import signal
 import subprocess
 import time
 
 import pytest
-from local_cluster import MINITX, wait_until
+from local_cluster import MINITX, is_process_running, wait_until
 from loopback_hosts import reserve_hosts
+from promises.disk import FaultDisk, can_mount_disks
 
 MAX_REWRITE_SECONDS = 60.0
 
@@ -109,14 +111,14 @@ def test_down_fails_if_a_stop_does_not_complete(start_cluster, signal_number):
     pid = pids.pop(1)
     pids += [manager["pid"] for manager in cluster.get_status()["managers"]]
     command = [MINITX, "down", "--dir", cluster.directory, "--node", "0", "--replica", "1"]
-    lock_path = cluster.directory / "node-0-1.lock"
+    log_path = cluster.directory / "node-0-1.log"
     with contextlib.ExitStack() as stack:
         # The replica then waits for its permission to exit.
         for paused_pid in pids:
             os.kill(paused_pid, signal.SIGSTOP)
             stack.callback(os.kill, paused_pid, signal.SIGCONT)
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as down:
-            wait_until(lambda: lock_path.stat().st_size or down.poll() is not None, "the stop")
+            wait_until(lambda: "stopping on signal" in log_path.read_text(), "the stop")
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
             assert "the graceful stop failed for node 0 replica 1" in down.stderr.read()
@@ -124,3 +126,44 @@ def test_down_fails_if_a_stop_does_not_complete(start_cluster, signal_number):
     cluster.start()
     cluster.wait_until_healthy()
     cluster.stop()
+
+
+def test_down_fails_if_a_server_can_write_no_file(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=3)
+    cluster.wait_until_healthy()
+    pid = cluster.get_replicas(0)[1]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    # The replica must sync this update, or log its stop, and cannot.
+    cluster.run("write", 0, 0, "new", "--timeout", "60s")
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, 0))
+    result = cluster.run("down", "--node", 0, "--replica", 1, check=False)
+    assert result.returncode == 1 and "the graceful stop failed" in result.stderr
+
+
+@pytest.mark.skipif(not can_mount_disks(), reason="cannot mount a FUSE file system")
+def test_second_signal_skips_no_verification_of_a_sole_replica(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("write", 0, 0, "kept")
+    cluster.stop()
+    directory, log_path = cluster.directory / "node-0-0", cluster.directory / "node-0-0.log"
+    backing_directory = directory.rename(tmp_path / "backing")
+    with contextlib.ExitStack() as stack:
+        disk = FaultDisk(backing_directory, directory)
+        stack.callback(disk.close)
+        stack.callback(cluster.stop, "--kill")
+        stack.callback(disk.send_command, "heal")
+        cluster.start()
+        pid = cluster.get_primary(0)["pid"]
+        disk.send_command("stall")
+        # The stop first waits for this update.
+        cluster.run("write", 0, 8, "pending", "--timeout", "1s", check=False)
+        for path in backing_directory.glob("log-*"):
+            with path.open("r+b") as file:
+                file.write(bytes(8192))
+        for signal_number in (signal.SIGSTOP, signal.SIGINT, signal.SIGTERM, signal.SIGCONT):
+            os.kill(pid, signal_number)
+        wait_until(lambda: log_path.read_text().count("stopping on signal") == 3, "both signals")
+        disk.send_command("heal")
+        wait_until(lambda: not is_process_running(pid), "the replica's exit")
+        cluster.start()
+        assert cluster.run("read", 0, 0, 4, "--raw").stdout == "kept"

@@ -35,8 +35,8 @@ void publish_stop_count(const FileDescriptor& process_lock, off_t stop_count);
 // Returns 0 if the process is not stopping.
 off_t find_stop_count(const ClusterProcess& process);
 
-// The lock file has a size of 1 from the start of a stop until it has succeeded, since only a
-// parent learns an exit code. That needs no disk space, but blocks while the disk is stalled.
+// The lock file has a size of 1 from a server's start until its stop has succeeded, since only a
+// parent learns an exit code. That needs no disk space, and a failure needs no write.
 void set_stop_incomplete(const FileDescriptor& process_lock, bool is_incomplete);
 bool is_stop_incomplete(const ClusterProcess& process);
 

@@ -19,7 +19,6 @@
 #include "runtime/directory_sync.h"
 #include "runtime/linux_disk.h"
 #include "runtime/signal_watcher.h"
-#include "runtime/worker_pool.h"
 #include "server/address_space.h"
 #include "server/directory_ownership.h"
 #include "server/heap_trimmer.h"
@@ -64,7 +63,7 @@ class Server {
                             SignalWatcher::create(*loop_, {SIGTERM, SIGINT},
                                                   [this](int number) { handle_signal(number); }));
     MINITX_ASSIGN_OR_RETURN(lock_, acquire_process_lock(process_));
-    set_stop_incomplete(lock_, false);
+    set_stop_incomplete(lock_, true);
     MINITX_RETURN_IF_ERROR(check_no_tombstone(process_));
     protect_data_directory(process_);
     if (!process_.is_manager()) MINITX_RETURN_IF_ERROR(add_missing_backup_id(config_, process_));
@@ -84,8 +83,8 @@ class Server {
     spdlog::info("started {}: pid={} cluster_id={:016x} data_directory={}", process_.get_name(),
                  getpid(), config_.cluster_id, process_.data_directory);
     loop_->run();
-    store_stop_state(/*is_incomplete=*/!exit_status_.ok());
     if (!exit_status_.ok()) return exit_status_;
+    set_stop_incomplete(lock_, false);
     // A proxy that has exited cannot remove the journal that this replica linked.
     remove_unused_shared_files(get_journal_path_prefix(process_.data_directory));
     spdlog::info("stopped");
@@ -97,16 +96,8 @@ class Server {
   // can have the path.
   bool may_recreate_directory() const {
     struct stat attributes {};
-    return is_sole_replica() && fstat(lock_.get(), &attributes) == 0 && attributes.st_nlink != 0;
-  }
-
-  bool is_sole_replica() const {
-    return process_.node_id && config_.nodes[*process_.node_id].replicas.size() == 1;
-  }
-
-  // A stalled disk must not block the loop.
-  void store_stop_state(bool is_incomplete) {
-    lock_writer_.submit_task([=, this] { set_stop_incomplete(lock_, is_incomplete); });
+    return process_.node_id && config_.nodes[*process_.node_id].replicas.size() == 1 &&
+           fstat(lock_.get(), &attributes) == 0 && attributes.st_nlink != 0;
   }
 
   Status start_manager() {
@@ -133,8 +124,7 @@ class Server {
         return spdlog::warn("only SIGKILL ends a replica that is {}", kRepairProblem);
       return stop_loop({StatusCode::kAborted, "a second signal interrupted the graceful stop"});
     }
-    store_stop_state(/*is_incomplete=*/true);
-    publish_stop_count(lock_, is_repairing() || is_sole_replica() ? 2 : 1);
+    publish_stop_count(lock_, is_repairing() ? 2 : 1);
     if (process_.is_manager()) {
       manager_->stop([this] { stop_loop({}); });
     } else {
@@ -150,7 +140,8 @@ class Server {
 
   // The replica's memory may then hold the only intact copy.
   bool is_repairing() const {
-    return replica_ != nullptr && replica_->get_status().problem.ends_with(kRepairProblem);
+    return replica_ != nullptr && (replica_->holds_unverified_only_copy() ||
+                                   replica_->get_status().problem.ends_with(kRepairProblem));
   }
 
   // Keeps `minitx down` from killing the replica.
@@ -172,7 +163,6 @@ class Server {
   Status exit_status_;
   // Released last: once it is free, so are the address and the directory.
   FileDescriptor lock_;
-  WorkerPool lock_writer_{/*max_thread_count=*/1};
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<SignalWatcher> signal_watcher_;
   std::unique_ptr<Disk> disk_;

@@ -63,6 +63,10 @@ Status Replica::start(FatalErrorCallback on_fatal_error) {
 
 bool Replica::has_stop_timed_out() const { return core_ && core_->has_stop_timed_out(); }
 
+bool Replica::holds_unverified_only_copy() const {
+  return core_ && core_->holds_unverified_only_copy();
+}
+
 void Replica::stop(Task on_stopped) {
   if (core_) core_->stop(std::move(on_stopped));
 }

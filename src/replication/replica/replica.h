@@ -46,6 +46,9 @@ class Replica {
   void stop(Task on_stopped);
   // Returns whether the stop ended that wait, after stop_timeout without progress of a catch-up.
   bool has_stop_timed_out() const;
+  // Returns whether the node has no other replica, and a stop has not yet found the files intact.
+  // A full or stalled disk may recover, but the memory of a process that exits does not.
+  bool holds_unverified_only_copy() const;
 
   // Includes the statistics.
   ReplicaStatus get_status() const;

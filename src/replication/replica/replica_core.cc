@@ -120,20 +120,21 @@ void ReplicaCore::start_exit() {
   continue_exit();
 }
 
+bool ReplicaCore::holds_unverified_only_copy() {
+  const Storage& storage = copy_.get_storage();
+  return is_sole_replica(config_, node_id_) && copy_.is_loaded() && !copy_.is_damaged() &&
+         (storage.awaits_verification() || storage.is_repairing());
+}
+
 void ReplicaCore::schedule_exit_timeout() {
   const auto get_repair_position = [this] {
     const StorageStatistics statistics = copy_.get_storage().get_statistics();
     return statistics.checkpoint_written_bytes + statistics.scrubbed_bytes;
   };
   stop_timer_.start_after(options_.stop_timeout, [=, this, position = get_repair_position()] {
-    const Storage& storage = copy_.get_storage();
-    // A full or stalled disk may recover, but the memory of a sole replica does not, so that
-    // exits only with files that it has read back intact.
-    const bool holds_only_copy =
-        is_sole_replica(config_, node_id_) && copy_.is_loaded() && !copy_.is_damaged();
-    const bool is_progressing = copy_.is_disk_healthy() && get_repair_position() != position;
-    if (holds_only_copy ? storage.awaits_verification() || storage.is_repairing()
-                        : storage.is_repairing() && is_progressing) {
+    if (holds_unverified_only_copy() ||
+        (copy_.get_storage().is_repairing() && copy_.is_disk_healthy() &&
+         get_repair_position() != position)) {
       return schedule_exit_timeout();
     }
     has_stop_timed_out_ = true;

@@ -37,6 +37,7 @@ class ReplicaCore final : private LocalCopy::Observer,
   Status start();
   void stop(Task on_stopped);
   bool has_stop_timed_out() const { return has_stop_timed_out_; }
+  bool holds_unverified_only_copy();
 
   // Includes the statistics.
   ReplicaStatus get_status();
