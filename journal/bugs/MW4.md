@@ -8,14 +8,14 @@ That `stat` times out. SQLite takes the error for the journal's absence and remo
 **Cause.** A mount fails the updates after a failed lookup only for a process that has SQLite's lock on that mount.
 
 **Fix.** No mount can fail a removal on another file system, so the `stat` must not fail. SQLite has a journal open during both calls: the hot journal in `pager_playback`, and the super-journal in `pager_delsuper`.
-At the timeout of a lookup or `FUSE_GETATTR`, the mount lists the caller's descriptors. If one is a journal that the rule of KW2 does not protect, the request goes on.
+At the timeout of a lookup or `FUSE_GETATTR`, the mount lists the caller's descriptors ([MV1, MV2](MV1-MV2.md)). If one is a journal that the rule of KW2 does not protect, the request goes on.
 `/proc/locks` would not help, because it omits the locks of FUSE.
 
 **What remains.** No fix is possible in these cases.
 
 | Case | Why |
 |---|---|
-| The mount may not read the caller's `/proc/PID/fd`, as outside its PID namespace or for another user of an unprivileged mount | That `stat` equals any other, which must end at `--timeout`. A long `--timeout` avoids it. |
+| The mount may not read the caller's `/proc/PID/fd`, as outside its PID namespace or for another user of an unprivileged mount | That `stat` equals any other, which must end at `--timeout`. A handled signal also ends it after 5 s, whatever that timeout is. |
 | The mount is dead, stopping or unmounted | The kernel gives the error, or `ENOENT`, by itself. SQLite has the same loss with any absent file system. |
 
 **Cost.** In an outage, such a process waits beyond `--timeout`, until the node returns or it is killed. If it waits in a lookup, so do the updates of that directory on its mount ([MNT14](../../docs/known-issues.md#the-mount)).

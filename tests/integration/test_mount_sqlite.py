@@ -8,6 +8,7 @@ import os
 import signal
 import sqlite3
 import struct
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -22,6 +23,10 @@ from system_calls import get_error_number
 pytestmark = requires_fuse
 # The arguments of lockf for the SHARED lock of SQLite.
 SHARED_LOCK = fcntl.LOCK_SH, 510, (1 << 30) + 2
+READING_SCRIPT = """
+    import sqlite3, sys
+    print(sqlite3.connect(sys.argv[1]).execute("select sum(balance) from accounts").fetchone())
+"""
 
 
 @pytest.fixture
@@ -108,15 +113,11 @@ def create_torn_database(path, super_journal_path):
 @contextlib.contextmanager
 def start_recovery_in_outage(cluster, directory, root):
     """The database is in `directory`, and its super-journal on a paused node of `root`."""
-    script = """
-        import sqlite3, sys
-        print(sqlite3.connect(sys.argv[1]).execute("select sum(balance) from accounts").fetchone())
-    """
     super_journal_path = make_directory_on_node(root / "directory", 1) / "main-mj0123459AB"
     create_torn_database(directory / "database", super_journal_path)
     with contextlib.ExitStack() as outage:
         outage.enter_context(pause_process(cluster.get_primary(1)["pid"]))
-        with start_script(script, directory / "database") as reader:
+        with start_script(READING_SCRIPT, directory / "database") as reader:
             yield reader, outage
 
 
@@ -144,6 +145,53 @@ def test_a_failed_lookup_on_another_mount_destroys_no_journal(
         output = reader.stdout.read()
     with expect_known_bug("MW4") if is_hidden else contextlib.nullcontext():
         assert output == "(0,)\n"
+
+
+def test_a_journal_below_the_mount_point_counts_as_one_of_another_file_system(cluster, root):
+    script = """
+        import fcntl, os, sys
+        database, journal = open(sys.argv[1]), open(sys.argv[2], "w")
+        fcntl.lockf(database, fcntl.LOCK_SH, 510, (1 << 30) + 2)
+        input("locked\\n")
+        print(os.path.exists(sys.argv[3]))
+    """
+    directory, nested = make_directory_on_node(root / "directory", 1), root / "nested"
+    make_directory_on_node(nested, 0)
+    (root / "database").touch()
+    (directory / "super-journal").touch()
+    with contextlib.ExitStack() as stack:
+        if subprocess.run(["mount", "-t", "tmpfs", "tmpfs", nested]).returncode != 0:
+            pytest.skip("cannot mount a tmpfs")
+        stack.callback(subprocess.run, ["umount", "-cl", nested])
+        paths = root / "database", nested / "database-journal", directory / "super-journal"
+        reader = stack.enter_context(start_script(script, *paths))
+        assert reader.stdout.readline() == "locked\n"
+        with pause_process(cluster.get_primary(1)["pid"]):
+            print(file=reader.stdin, flush=True)
+            for _ in range(2):
+                assert_io_error(os.stat, directory / "absent")
+        assert reader.stdout.readline() == "True\n"
+
+
+def test_a_lost_lock_of_another_process_destroys_no_journal(cluster, root, tmp_path):
+    paused = tmp_path / "paused"
+    (root / "lock").touch()
+    with (
+        mount_file_system(cluster, paused, "--client-timeout", "3s") as mount,
+        open(paused / "lock") as holder,
+        open(root / "lock") as waiter,
+    ):
+        create_torn_database(tmp_path / "database", paused / "main-mj0123459AB")
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        with pause_process(mount.pid):
+            fcntl.flock(waiter, fcntl.LOCK_EX)
+        wait_until(lambda: get_error_number(os.stat, paused / "lock") == errno.EIO, "the loss")
+        with start_script(READING_SCRIPT, tmp_path / "database") as reader:
+            output = reader.stdout.read()
+        get_error_number(fcntl.flock, holder, fcntl.LOCK_UN)
+    # SQLite cannot read the super-journal after its rollback, and may report that error.
+    with start_script(READING_SCRIPT, tmp_path / "database") as reader:
+        assert {output, reader.stdout.read()} - {""} == {"(0,)\n"}
 
 
 def test_a_recovery_that_waits_for_a_node_can_be_killed(cluster, root, tmp_path):

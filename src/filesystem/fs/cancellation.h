@@ -26,6 +26,9 @@ class Cancellation {
   void cancel() { is_cancelled_ = true; }
   bool is_cancelled() const { return is_cancelled_; }
   State get_state() const { return state_; }
+  // The task's later minitransactions compare no fence. Precondition: it only reads.
+  void omit_fences() { omits_fences_ = true; }
+  bool omits_fences() const { return omits_fences_; }
 
   // Channel reports each attempt with these.
   void record_send() { state_ = State::kSending; }
@@ -39,6 +42,7 @@ class Cancellation {
   State state_ = State::kNoEffect;
   bool is_cancelled_ = false;
   bool has_committed_ = false;
+  bool omits_fences_ = false;
 };
 
 }  // namespace minitx::fs

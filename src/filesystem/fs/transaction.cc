@@ -317,6 +317,11 @@ void Transaction::append_bitmap_items() {
 }
 
 Task<> Transaction::append_fence_compare() {
+  const Cancellation* cancellation = co_await CancellationAwaiter();
+  if (cancellation != nullptr && cancellation->omits_fences()) {
+    omit_fence();
+    co_return kDone;
+  }
   const NodeId node_id = items_.get_items()[0].node_id;
   const uint64_t fence = co_await load_fence(volume_, node_id, deadline_);
   items_.compare(node_id, get_offset(get_fence_address(node_id)), view_bytes(fence));

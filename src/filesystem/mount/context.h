@@ -25,13 +25,19 @@ struct Context {
     co_return fs::make_errno(ENOENT, "{}", result.error().message);
   }
 
-  // Runs the task of a request with Request::mark_as_walk, again after each extended timeout.
-  Task<> run_walk(Request& request, std::function<Task<>()> make_task) const {
+  // Runs the task of a request with Request::mark_as_walk, and again if it must keep waiting.
+  Task<> run_walk(Request& request, std::function<Task<>()> make_task) {
     constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
-    while (true) {
+    for (bool omits_fences = false;; omits_fences = true) {
       const fs::Result<> result = co_await make_task().capture();
       if (result.ok()) co_return kDone;
-      if (!is_outage(result.error()) || !requests.extend_timeout(request)) co_return result.error();
+      // The loss of any lock of this mount gives EIO.
+      if (!is_outage(result.error()) && (result.error().number != EIO || omits_fences))
+        co_return result.error();
+      while (!requests.must_keep_waiting(request).has_value())
+        co_await clock.sleep_for(kRetryDelay / 10);
+      if (requests.must_keep_waiting(request) == false) co_return result.error();
+      request.omit_fences();
       co_await clock.sleep_for(kRetryDelay);
       // The kernel can forget the node of an abandoned request.
       if (request.has_reply()) co_return kDone;

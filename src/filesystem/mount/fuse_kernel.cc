@@ -113,8 +113,14 @@ std::optional<uint64_t> FuseKernel::find_capabilities(ThreadId thread_id) const 
   return mount::find_capabilities(thread_id);
 }
 
-std::vector<std::string> FuseKernel::list_open_paths(ThreadId thread_id) const {
-  return mount::list_open_paths(thread_id);
+Task<JournalUse> FuseKernel::find_journal_use(uint32_t process_id) {
+  JournalUse use = JournalUse::kNone;
+  const Job job = [&](JobState&) {
+    use = mount::find_journal_use(process_id, location_.device_number);
+    return true;
+  };
+  co_await run_job(job, std::nullopt);
+  co_return use;
 }
 
 void FuseKernel::expire_attributes(FuseNodeId node_id) {

@@ -109,6 +109,9 @@ enum class PathState : uint8_t {
   kUnreachable
 };
 
+// Where the journals of SQLite are that a process has open.
+enum class JournalUse : uint8_t { kNone, kOnlyThisMount, kOtherFileSystem };
+
 struct DentryRename {
   FuseNodeId node_id = 0;
   NodeLocation old_parent;
@@ -130,7 +133,7 @@ class Kernel {
   virtual std::optional<uint32_t> find_process_id(ThreadId thread_id) const = 0;
   virtual std::optional<bool> find_fatal_signal(ThreadId thread_id) const = 0;
   virtual std::optional<uint64_t> find_capabilities(ThreadId thread_id) const = 0;
-  virtual std::vector<std::string> list_open_paths(ThreadId thread_id) const = 0;
+  virtual Task<JournalUse> find_journal_use(uint32_t process_id) = 0;
 
   // Ends the timeout of the node's cached attributes.
   virtual void expire_attributes(FuseNodeId node_id) = 0;

@@ -1,7 +1,6 @@
 #include "mount/lock_service.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/strings/ascii.h>
 
 namespace minitx::mount {
 namespace {
@@ -31,15 +30,6 @@ bool is_sqlite_lock(const fs::FileLock& lock) {
   constexpr uint64_t kFirstOffset = uint64_t{1} << 30;
   constexpr uint64_t kByteCount = 512;
   return lock.first_offset >= kFirstOffset && lock.last_offset < kFirstOffset + kByteCount;
-}
-
-// SQLite names a rollback journal DATABASE-journal, and a super-journal DATABASE-mjXXXXXXXXX.
-bool is_sqlite_journal(std::string_view path) {
-  constexpr size_t kMinDigitCount = 8;
-  const std::string_view suffix = path.substr(std::min(path.rfind('-'), path.size()));
-  return suffix == "-journal" ||
-         (suffix.starts_with("-mj") && suffix.size() >= 3 + kMinDigitCount &&
-          std::ranges::all_of(suffix.substr(3), absl::ascii_isxdigit));
 }
 
 // SQLite reports EIO from a read as a corrupt database.
@@ -114,20 +104,24 @@ std::optional<fs::Error> LockService::check_update(const Caller& caller) {
   return std::nullopt;
 }
 
-bool LockService::has_unprotected_journal(const Caller& caller) const {
-  if (context_.is_stopping) return false;
-  std::vector<std::string> paths = context_.kernel.list_open_paths(caller.thread_id);
-  std::erase_if(paths, std::not_fn(is_sqlite_journal));
-  if (paths.empty()) return false;
+Task<bool> LockService::has_unprotected_journal(Caller caller, Clock::Time min_scan_time) {
   const std::optional<uint32_t> process_id = context_.kernel.find_process_id(caller.thread_id);
-  const bool has_sqlite_lock = absl::c_any_of(holders_, [&](const auto& entry) {
+  if (!process_id) co_return false;
+  // The threads of a process share one scan, which is needed only while one of them waits for it.
+  JournalScan& scan = journal_scans_[*process_id];
+  ++scan.waiter_count;
+  const fs::KeyedMutex::Guard guard = co_await journal_scan_mutex_.acquire(*process_id);
+  if (scan.start_time < min_scan_time) {
+    scan.start_time = context_.clock.get_time();
+    scan.use = co_await context_.kernel.find_journal_use(*process_id);
+  }
+  const JournalUse use = scan.use;
+  if (--scan.waiter_count == 0) journal_scans_.erase(*process_id);
+  if (use != JournalUse::kOnlyThisMount) co_return use != JournalUse::kNone;
+  co_return absl::c_none_of(holders_, [&](const auto& entry) {
     const LockHolder& holder = *entry.second;
-    return holder.owner.first == fs::LockKind::kRange &&
-           may_own_locks(caller, process_id, holder) &&
+    return holder.owner.first == fs::LockKind::kRange && holder.process_id == *process_id &&
            absl::c_any_of(holder.reported_ranges, is_sqlite_lock);
-  });
-  return !has_sqlite_lock || absl::c_any_of(paths, [&](const std::string& path) {
-    return !path.starts_with(context_.options.mount_point + "/");
   });
 }
 

@@ -15,8 +15,9 @@ class LockService {
   LockService(Context& context, KernelCache& cache) : context_(context), cache_(cache) {
     context.requests.set_failed_walk_handler(
         [this](const Caller& caller) { record_failed_walk(caller); });
-    context.requests.set_walk_timeout_check(
-        [this](const Caller& caller) { return has_unprotected_journal(caller); });
+    context.requests.set_walk_timeout_check([this](const Caller& caller, Clock::Time start_time) {
+      return has_unprotected_journal(caller, start_time);
+    });
     context.requests.set_update_check(
         [this](const Caller& caller) { return check_update(caller); });
   }
@@ -41,13 +42,19 @@ class LockService {
   void remove_expired_markers() { close_markers_.remove_expired_markers(); }
 
  private:
+  struct JournalScan {
+    Clock::Time start_time = Clock::Time::min();
+    JournalUse use = JournalUse::kNone;
+    uint32_t waiter_count = 0;
+  };
+
   void record_failed_walk(const Caller& caller);
   // After a failed stat, SQLite also removes or empties journals before it next reads the database.
   // So this returns ENOLCK for each update of that thread, while its process has a lock of SQLite.
   std::optional<fs::Error> check_update(const Caller& caller);
   // Returns whether the caller may be in SQLite's recovery, and check_update would not keep it from
   // removing its journal. That journal is open during each stat on which its removal depends.
-  bool has_unprotected_journal(const Caller& caller) const;
+  Task<bool> has_unprotected_journal(Caller caller, Clock::Time min_scan_time);
   // Returns null if the owner has no lock on the inode.
   HolderPointer find_holder(fs::InodeId inode, const LockOwner& owner) const;
   HolderPointer find_or_add_holder(fs::InodeId inode, const LockOwner& owner);
@@ -66,6 +73,9 @@ class LockService {
   LockHolders holders_;
   // Includes each holder with locks and LockHolder::failed_thread_ids.
   std::set<HolderPointer> failed_holders_;
+  // Both by process id.
+  std::map<uint32_t, JournalScan> journal_scans_;
+  fs::KeyedMutex journal_scan_mutex_;
   uint64_t last_holder_id_ = 0;
   fs::KeyedMutex holder_mutex_;  // By LockHolder::id.
   LockWaiter waiter_ = {context_, holders_};

@@ -12,6 +12,14 @@ constexpr Duration kInterruptionDelay = std::chrono::seconds(5);
 // A request that waits for no node usually ends by itself within this time.
 constexpr Duration kFatalSignalDelay = std::chrono::milliseconds(200);
 constexpr Duration kHandlerDelay = std::chrono::milliseconds(500);
+// The check of a walk starts this long before its timeout, so that it usually does not delay that.
+constexpr Duration kWalkCheckLead = std::chrono::seconds(1);
+
+Task<> store_result(Task<bool> task, std::shared_ptr<std::optional<bool>> output) {
+  const fs::Result<bool> result = co_await task.capture();
+  *output = result.ok() && *result;
+  co_return kDone;
+}
 
 }  // namespace
 
@@ -56,13 +64,26 @@ void RequestTable::finish_request(std::list<Request>::iterator request, const fs
   for (const std::coroutine_handle<> waiter : std::exchange(waiters_, {})) waiter.resume();
 }
 
-bool RequestTable::extend_timeout(Request& request) const {
-  if (!request.is_walk_ || request.has_reply() || !walk_timeout_check_ ||
-      !walk_timeout_check_(request.get_caller())) {
-    return false;
+std::optional<bool> RequestTable::must_keep_waiting(Request& request) {
+  if (!request.is_walk_ || request.has_reply() || !walk_timeout_check_) return false;
+  if (!request.must_keep_waiting_) {
+    request.must_keep_waiting_ = std::make_shared<std::optional<bool>>();
+    const Clock::Time min_time = std::max(request.arrival_time_, request.wait_start_time_);
+    start_background_task(
+        store_result(walk_timeout_check_(request.caller_, min_time), request.must_keep_waiting_));
   }
+  return *request.must_keep_waiting_;
+}
+
+bool RequestTable::has_timed_out(Request& request, Duration timeout) {
+  const Duration remainder = timeout - request.get_wait_duration();
+  if (remainder > std::min(kWalkCheckLead, timeout / 2)) return false;
+  const std::optional<bool> keeps_waiting = must_keep_waiting(request);
+  if (remainder > Duration::zero() || !keeps_waiting) return false;
+  if (!*keeps_waiting) return true;
   request.restart_timeout();
-  return true;
+  request.must_keep_waiting_.reset();
+  return false;
 }
 
 void RequestTable::abandon_requests(Duration timeout) {
@@ -75,7 +96,7 @@ void RequestTable::abandon_requests(Duration timeout) {
       continue;
     }
     int& error_number = request.cancellation_error_number_;
-    if (error_number == 0 && wait_duration >= timeout && !extend_timeout(request)) {
+    if (error_number == 0 && has_timed_out(request, timeout)) {
       spdlog::error("a system call timed out: user_id={} timeout_ms={}", request.caller_.user_id,
                     timeout / std::chrono::milliseconds(1));
       error_number = EIO;

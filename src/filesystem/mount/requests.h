@@ -12,6 +12,7 @@
 #include <coroutine>
 #include <functional>
 #include <list>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -59,6 +60,8 @@ class Request {
   void record_other_effect() { has_other_effect_ = true; }
   // Call if the request resolves a path; see RequestTable::set_failed_walk_handler.
   void mark_as_walk() { is_walk_ = true; }
+  // After this call, the request's reads also succeed while the mount has lost its locks.
+  void omit_fences() { cancellation_.omit_fences(); }
   // Returns whether an update since begin_update has committed or still can.
   bool may_have_updated() const { return get_update_state() != fs::Cancellation::State::kNoEffect; }
   // Counts `duration` as a part of the request's wait for a node.
@@ -97,6 +100,8 @@ class Request {
   Clock::Time wait_start_time_ = arrival_time_;
   std::function<void()> delay_handler_;
   std::function<void()> failure_handler_;
+  // Not null once RequestTable::must_keep_waiting has started its check.
+  std::shared_ptr<std::optional<bool>> must_keep_waiting_;
   UpdateKeys update_keys_;
   fs::Cancellation cancellation_;
   // EINTR or EIO once the request is cancelled.
@@ -134,12 +139,13 @@ class RequestTable {
     failed_walk_handler_ = std::move(handler);
   }
 
-  // `check` returns whether the caller of a request with mark_as_walk must get no timeout.
-  void set_walk_timeout_check(std::function<bool(const Caller&)> check) {
-    walk_timeout_check_ = std::move(check);
-  }
-  // Call when `request` times out. If it must go on, this restarts its timeout and returns true.
-  bool extend_timeout(Request& request) const;
+  // `check` returns whether the caller of a request with mark_as_walk must get no timeout, as of
+  // the given time or later.
+  using WalkTimeoutCheck = std::function<Task<bool>(const Caller&, Clock::Time)>;
+  void set_walk_timeout_check(WalkTimeoutCheck check) { walk_timeout_check_ = std::move(check); }
+  // Returns the result of that check for the request's current timeout. Until it has one, this
+  // starts the check and returns std::nullopt.
+  std::optional<bool> must_keep_waiting(Request& request);
 
   // begin_update fails with the error that `check` returns.
   using UpdateCheck = std::function<std::optional<fs::Error>(const Caller&)>;
@@ -161,6 +167,8 @@ class RequestTable {
 
  private:
   void send_error(Request& request, int error_number);
+  // Restarts the timeout of a request that must keep waiting.
+  bool has_timed_out(Request& request, Duration timeout);
   void abandon_request(Request& request);
   void finish_request(std::list<Request>::iterator request, const fs::Error& error);
   auto wait_for_next_outcome();
@@ -168,7 +176,7 @@ class RequestTable {
   Kernel& kernel_;
   const Clock& clock_;
   std::function<void(const Caller&)> failed_walk_handler_;
-  std::function<bool(const Caller&)> walk_timeout_check_;
+  WalkTimeoutCheck walk_timeout_check_;
   UpdateCheck update_check_;
   std::list<Request> requests_;
   std::vector<const Request*> abandoned_updates_;

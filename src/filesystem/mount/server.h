@@ -30,6 +30,7 @@ struct Server {
   // Call about every 100 ms.
   void run_periodic_tasks() {
     if (context.is_stopping) {
+      context.requests.set_walk_timeout_check(nullptr);
       return context.requests.abandon_requests(std::min(context.options.timeout, kStopTimeout));
     }
     context.requests.abandon_requests(context.options.timeout);

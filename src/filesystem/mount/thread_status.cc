@@ -1,8 +1,11 @@
 #include "mount/thread_status.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
+#include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <charconv>
 #include <csignal>
 #include <filesystem>
@@ -57,6 +60,29 @@ std::string read_thread_status(ThreadId thread_id) {
   return read_proc_file(fmt::format("{}/status", thread_id));
 }
 
+// SQLite names a rollback journal DATABASE-journal, and a super-journal DATABASE-mjXXXXXXXXX.
+bool is_sqlite_journal(std::string_view path) {
+  constexpr size_t kMinDigitCount = 8;
+  const std::string_view suffix = path.substr(std::min(path.rfind('-'), path.size()));
+  return suffix == "-journal" ||
+         (suffix.starts_with("-mj") && suffix.size() >= 3 + kMinDigitCount &&
+          std::ranges::all_of(suffix.substr(3), absl::ascii_isxdigit));
+}
+
+// Unlike stat, this waits for no file system.
+bool is_on_device(uint32_t process_id, const std::string& descriptor, dev_t device_number) {
+  const std::string fields = read_proc_file(fmt::format("{}/fdinfo/{}", process_id, descriptor));
+  const std::string mounts = "\n" + read_proc_file(fmt::format("{}/mountinfo", process_id));
+  const size_t offset = mounts.find(fmt::format("\n{} ", find_field(fields, "mnt_id")));
+  if (offset == std::string::npos) return false;
+  // A line starts with the ids of the mount and of its parent, and the device.
+  const size_t device_offset = mounts.find(' ', mounts.find(' ', offset) + 1);
+  return device_offset != std::string::npos &&
+         std::string_view(mounts)
+             .substr(device_offset)
+             .starts_with(fmt::format(" {}:{} ", major(device_number), minor(device_number)));
+}
+
 }  // namespace
 
 std::optional<uint32_t> find_process_id(ThreadId thread_id) {
@@ -87,17 +113,19 @@ std::optional<uint64_t> find_capabilities(ThreadId thread_id) {
   return mask != 0 && read_proc_file(fmt::format("{}/uid_map", thread_id)) == own_id_map ? mask : 0;
 }
 
-std::vector<std::string> list_open_paths(ThreadId thread_id) {
-  if (read_thread_status(thread_id).empty()) return {};
-  std::vector<std::string> paths;
+JournalUse find_journal_use(uint32_t process_id, dev_t device_number) {
+  JournalUse use = JournalUse::kNone;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error);
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process_id), error);
        !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     std::error_code link_error;
-    std::string path = std::filesystem::read_symlink(entry->path(), link_error);
-    if (!link_error) paths.push_back(std::move(path));
+    if (!is_sqlite_journal(std::filesystem::read_symlink(entry->path(), link_error).native()))
+      continue;
+    if (!is_on_device(process_id, entry->path().filename(), device_number))
+      return JournalUse::kOtherFileSystem;
+    use = JournalUse::kOnlyThisMount;
   }
-  return paths;
+  return use;
 }
 
 }  // namespace minitx::mount

@@ -42,7 +42,12 @@ class FakeKernel final : public Kernel {
   std::optional<uint64_t> find_capabilities(ThreadId /*thread_id*/) const override {
     return capabilities;
   }
-  std::vector<std::string> list_open_paths(ThreadId /*thread_id*/) const override { return {}; }
+  Task<JournalUse> find_journal_use(uint32_t /*process_id*/) override {
+    ++journal_scan_count;
+    if (journal_scan_delay > Duration::zero())
+      co_await server->context.clock.sleep_for(journal_scan_delay);
+    co_return journal_use;
+  }
 
   void expire_attributes(FuseNodeId node_id) override { record_event("expire", node_id); }
   Task<> invalidate_pages(NodeLocation location) override {
@@ -100,6 +105,9 @@ class FakeKernel final : public Kernel {
   std::vector<Event> events;
   std::vector<std::string> dropped_names;
   uint32_t probe_count = 0;
+  uint32_t journal_scan_count = 0;
+  Duration journal_scan_delay = {};
+  JournalUse journal_use = JournalUse::kNone;
   Duration raise_delay = {};
   Duration fetch_delay = {};
   PathState path_state = PathState::kFound;

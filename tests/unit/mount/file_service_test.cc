@@ -98,6 +98,23 @@ TEST_F(FileServiceTest, AMountThatNeverAcknowledgesDelaysAWriteOnlyBriefly) {
   EXPECT_EQ(get_error_number(call.reply.value_or(StatusReply{EIO})), 0);
 }
 
+TEST_F(FileServiceTest, TheTimeoutsOfOneProcessShareTheirScansOfItsDescriptors) {
+  options_.timeout = 2s;
+  kernel_.journal_scan_delay = 300ms;
+  cluster_.stopped_node_ids = {0};
+  std::vector<const Call*> lookups;
+  lookups.reserve(50);
+  for (int index = 0; index < 50; ++index) {
+    lookups.push_back(
+        &start_call(server_.lookups, &LookupService::look_up, make_name(std::to_string(index))));
+  }
+  run_for(2200ms);
+  cluster_.stopped_node_ids.clear();
+  EXPECT_EQ(kernel_.journal_scan_count, 1);
+  for (const Call* lookup : lookups)
+    EXPECT_EQ(get_error_number(lookup->reply.value_or(StatusReply{})), EIO);
+}
+
 TEST_F(FileServiceTest, AnInterruptedLookupFailsTheWritesUnderALock) {
   const HandleId handle_id = open_file(node_id_, O_RDWR);
   fs::FileLock lock = {.mode = fs::LockMode::kShared, .owner = 1};
