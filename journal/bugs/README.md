@@ -671,6 +671,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [MV1, MV2](MV1-MV2.md) | the search for SQLite's journals stalled the mount, and missed two cases |
 | [WX1](WX1.md) | beside clients, `fs check` called a damaged file system consistent |
 | [FV5](FV5.md) | after a publication, `sendfile` on a mount copied the external file as an empty one |
+| [FV6](FV6.md) | a client's own pending writes blocked its heartbeats |
 | [FW1](FW1.md) | `mkdir` of a moved directory's name gave `ESTALE` beside other updates (*open* for a directory in use) |
 | [FV1](FV1.md) | a running mount lost a removed open file after an outage |
 | [FV2](FV2.md) | `sendfile` through a hard link that was just opened missed a write |

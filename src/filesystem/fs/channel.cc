@@ -1,6 +1,7 @@
 #include "fs/channel.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/durations.h"
@@ -22,6 +23,21 @@ void record_participants(const Minitransaction& items, Trace& trace) {
   }
 }
 
+// Returns the node that gets the most data, and the data of all nodes. That is 0 for metadata
+// alone.
+std::pair<NodeId, uint64_t> measure_data(const Minitransaction& items) {
+  constexpr uint64_t kMinDataBytes = 2048;
+  uint64_t data_bytes = 0;
+  for (const Minitransaction::Item& item : items.get_items())
+    data_bytes += items.get_data(item).size();
+  if (data_bytes < kMinDataBytes) return {};
+  absl::flat_hash_map<NodeId, uint64_t> bytes_by_node;
+  for (const Minitransaction::Item& item : items.get_items())
+    bytes_by_node[item.node_id] += items.get_data(item).size();
+  const auto get_order = [](const auto& entry) { return std::pair(entry.second, entry.first); };
+  return {std::ranges::max_element(bytes_by_node, {}, get_order)->first, data_bytes};
+}
+
 bool is_cancelled(const Cancellation* cancellation) {
   return cancellation != nullptr && cancellation->is_cancelled();
 }
@@ -36,24 +52,67 @@ void record_result(Cancellation* cancellation, const TransactionResult& result) 
 }  // namespace
 
 bool Channel::Exchange::send_items(std::coroutine_handle<> awaiting, Trace* trace) {
+  awaiting_ = awaiting;
+  trace_ = trace;
+  // The short timeout of a cancellable minitransaction already bounds its backlog.
+  if (cancellation_ == nullptr) std::tie(node_id_, data_bytes_) = measure_data(items_);
+  if (data_bytes_ == 0 || std::chrono::steady_clock::now() >= deadline_) return execute_items();
+  const SendWindow& window = channel_.send_windows_[node_id_];
+  if (window.waiters.empty() && window.has_room(data_bytes_)) return execute_items();
+  channel_.enqueue_exchange(*this);
+  return true;
+}
+
+bool Channel::Exchange::execute_items() {
   const ExecuteOptions options = {ack_, deadline_ - std::chrono::steady_clock::now()};
   if (options.timeout <= Duration::zero() || is_cancelled(cancellation_)) {
     result_.status = {StatusCode::kTimeout, {}};
     return false;
   }
-  awaiting_ = awaiting;
-  trace_ = trace;
   if (cancellation_ != nullptr) cancellation_->record_send();
-  if (trace != nullptr) record_participants(items_, *trace);
+  if (trace_ != nullptr) record_participants(items_, *trace_);
+  if (data_bytes_ > 0) channel_.send_windows_[node_id_].in_flight_bytes += data_bytes_;
   channel_.session_->execute_async(
       items_, options, [this, is_closed = channel_.is_closed_.get()](TransactionResult&& result) {
         if (*is_closed) return;
         if (trace_ != nullptr) trace_->exchange_count += result.attempt_count;
         record_result(cancellation_, result);
         result_ = std::move(result);
+        if (data_bytes_ > 0) {
+          channel_.send_windows_[node_id_].in_flight_bytes -= data_bytes_;
+          channel_.send_waiting_exchanges(node_id_);
+        }
         awaiting_.resume();
       });
   return true;
+}
+
+void Channel::enqueue_exchange(Exchange& exchange) {
+  const NodeId node_id = exchange.node_id_;
+  const uint64_t serial_number = ++last_serial_number_;
+  exchange.initial_rollback_count_ = rollback_count_;
+  exchange.result_.status = {StatusCode::kAborted, "earlier updates of its node are in flight"};
+  send_windows_[node_id].waiters[serial_number] = &exchange;
+  const Duration delay = exchange.deadline_ - std::chrono::steady_clock::now();
+  client_.schedule_callback(std::max(delay, Duration::zero()), [=, this, is_closed = is_closed_] {
+    if (*is_closed) return;
+    const auto waiter = send_windows_[node_id].waiters.extract(serial_number);
+    if (!waiter) return;
+    send_waiting_exchanges(node_id);
+    waiter.mapped()->awaiting_.resume();
+  });
+}
+
+void Channel::send_waiting_exchanges(NodeId node_id) {
+  SendWindow& window = send_windows_[node_id];
+  while (!window.waiters.empty() && window.has_room(window.waiters.begin()->second->data_bytes_)) {
+    Exchange& exchange = *window.waiters.extract(window.waiters.begin()).mapped();
+    // After a rollback, the sender must repeat its check_rollback_count.
+    if (exchange.initial_rollback_count_ == rollback_count_ && exchange.execute_items()) continue;
+    client_.schedule_callback(Duration::zero(), [&exchange, is_closed = is_closed_] {
+      if (!*is_closed) exchange.awaiting_.resume();
+    });
+  }
 }
 
 template <typename Value, typename Start>

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -25,6 +26,10 @@ inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
 // The client repeats a minitransaction by itself until its timeout. A cancellable one gets this
 // timeout, and Channel sends it again unless it is cancelled.
 inline constexpr Duration kCancellableSendTimeout = std::chrono::seconds(1);
+
+// A client's requests to one node share its queues. So that a heartbeat waits behind little, a
+// channel has at most this much data in flight to a node, or one minitransaction.
+inline constexpr uint64_t kMaxInFlightBytes = uint64_t{16} << 20;
 
 // Yields a pointer that the awaiting task has inherited, or null, without suspending.
 template <typename T, T* internal::PromiseBase::*kMember>
@@ -63,8 +68,11 @@ class Channel {
     TransactionResult await_resume() { return std::move(result_); }
 
    private:
-    // Returns false if `awaiting` continues at once.
+    friend class Channel;
+
+    // These two return false if `awaiting` continues at once.
     bool send_items(std::coroutine_handle<> awaiting, Trace* trace);
+    bool execute_items();
 
     Channel& channel_;
     const Minitransaction& items_;
@@ -74,6 +82,10 @@ class Channel {
     std::coroutine_handle<> awaiting_;
     Trace* trace_ = nullptr;
     TransactionResult result_;
+    // What it counts towards kMaxInFlightBytes, and of which node.
+    uint64_t data_bytes_ = 0;
+    NodeId node_id_ = 0;
+    uint64_t initial_rollback_count_ = 0;
   };
 
   // `on_rollback` must drop all cached state. `options` must outlive the channel.
@@ -136,6 +148,18 @@ class Channel {
   Client& get_client() { return client_; }
 
  private:
+  struct SendWindow {
+    bool has_room(uint64_t data_bytes) const {
+      return in_flight_bytes == 0 || in_flight_bytes + data_bytes <= kMaxInFlightBytes;
+    }
+
+    uint64_t in_flight_bytes = 0;
+    std::map<uint64_t, Exchange*> waiters;  // By serial number.
+  };
+
+  // The exchange ends with kAborted if it is still waiting at its deadline.
+  void enqueue_exchange(Exchange& exchange);
+  void send_waiting_exchanges(NodeId node_id);
   // Awaits the callback that `start` receives.
   template <typename Value, typename Start>
   auto await_callback(Start start);
@@ -153,6 +177,8 @@ class Channel {
   uint64_t reported_rollback_count_ = 0;
   Duration max_outcome_wait_ = Duration::max();
   absl::flat_hash_map<TransactionId, std::function<void(TransactionResult)>> outcome_waiters_;
+  absl::flat_hash_map<NodeId, SendWindow> send_windows_;
+  uint64_t last_serial_number_ = 0;
   // Shared with timers, which cannot be cancelled.
   std::shared_ptr<bool> is_closed_ = std::make_shared<bool>(false);
   absl::flat_hash_map<uint64_t, std::unique_ptr<Task<>>> background_tasks_;

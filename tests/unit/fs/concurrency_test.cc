@@ -27,6 +27,51 @@ TEST_F(ConcurrencyTest, EverySyncReportsARollback) {
   EXPECT_EQ(get_errno(process->sync()), 0);
 }
 
+// The requests of `writer_` stay in flight, while it has more writes for node 0 than it may send.
+class WriteBacklogTest : public ProcessFixture {
+ protected:
+  static constexpr size_t kFileCount = 16;
+
+  WriteBacklogTest() {
+    const Bytes data(2 * kMebibyte, 'x');
+    std::vector<InodeId> files(kFileCount);
+    for (size_t index = 0; index < kFileCount; ++index) {
+      files[index] = run_task(writer_->create(root_, std::to_string(index), {.node_id = 0})).inode;
+      run_task(writer_->write(files[index], 0, data));
+    }
+    run_task(writer_->write(other_file_, 0, data));
+    writer_.client.pause();
+    writer_.client.on_execute = [this](const Minitransaction& items, const ExecuteOptions&) {
+      for (const Minitransaction::Item& item : items.get_items())
+        sent_bytes_[item.node_id] += items.get_data(item).size();
+    };
+    for (const InodeId file : files) start_write(file, data);
+    start_write(other_file_, data);
+    cluster_.run_until_idle();
+  }
+  ~WriteBacklogTest() override { writer_.client.on_execute = nullptr; }
+
+  void start_write(InodeId file, const Bytes& data) {
+    start_task(writer_->write(file, 0, data),
+               [this](const Result<>& result) { errors_.push_back(result.error().number); });
+  }
+
+  Process& writer_ = start_process();
+  InodeId other_file_ = run_task(fs_->create(root_, "other", {.node_id = 1})).inode;
+  std::map<NodeId, uint64_t> sent_bytes_;
+  std::vector<int> errors_;
+};
+
+TEST_F(WriteBacklogTest, AHeartbeatWaitsBehindLittleData) {
+  EXPECT_GT(sent_bytes_[0], 8 * kMebibyte);
+  EXPECT_LE(sent_bytes_[0], 16 * kMebibyte);
+  EXPECT_GE(sent_bytes_[1], 2 * kMebibyte);
+  writer_.client.resume();
+  cluster_.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(errors_, std::vector<int>(kFileCount + 1, 0));
+  expect_consistent();
+}
+
 TEST_F(ConcurrencyTest, SyncReportsAnUpdateThatAForcedRecoveryLeftIncomplete) {
   cluster_.next_durability_status = {StatusCode::kDataLoss, "injected"};
   EXPECT_EQ(get_errno(fs_->sync()), EIO);
