@@ -91,14 +91,21 @@ The open loop is unchanged. The closed loop may be 10% slower. Its ranges overla
 Without such waits, 0.4.0 gave 84,000 to 93,000 in five runs. 0.5.0 gave 80,000 to 91,000 in four, and 72,000 in two, which had a quarter more server CPU time per update.
 Three earlier rounds, with fa927d2 and more waits on its side, gave 62,000 to 95,000 against 50,000 to 58,000. The cause is not known.
 
-## The fixes since 0.5.0
+## 0.6.0
 
-`bench fs --clients 320` on 16 nodes of three replicas, on one otherwise idle 32-core AMD EPYC VM. 0.5.0 (4854350f) and 04e39d27 ran alternately, three times each.
-A cell is the range of the first two measured seconds of those runs, after a warm-up of 2 s; the later seconds were not recorded.
+0.5.0 (4854350f) and 0d049e09 alternated three times on one otherwise idle 32-core AMD EPYC VM, with
+`measure_scale.py --nodes 16 --replicas 3 --node-size 256MiB --clients 320 --duration 5s`. A cell is the median and the range.
+The VM waited 51 to 98 core-seconds for its host in the runs of 0.5.0, and 15 to 41 in the others, so the first row shows no gain.
 
-| Figure | 0.5.0 | With the fixes |
+| Load | 0.5.0 | 0d049e09 |
 |---|---|---|
-| p99 at 48,000 durable updates/s | 7.1-8.3 ms | 6.7-8.6 ms |
-| p99 at 48,000 early updates/s | 7.0-7.7 ms | 6.8-7.6 ms, and 22.5 ms in one second of a run in which the VM waited 14 s for CPUs |
-| Updates/s in a closed loop | 76,500-78,900 | 77,200-80,200 |
-| `up` of a new cluster | 0.63-0.65 s | 2.92-2.97 s |
+| `--rate 48000`: p99, ms | 40 (13-90) | 8.4 (7.7-9.3) |
+| The same: the machine's CPU time per update, µs | 257 (239-258) | 240 (230-244) |
+| `--depth 8 --read-ratio 4`: updates/s | 84,000 (82,000-85,000) | 80,000 (76,000-89,000) |
+| `--rate 48000 --ack early`: p50, ms | 4.8 (4.4-5.8) | 36 (35-44) |
+| The same: p99, ms | 17 (11-85) | 135 (106-174) |
+| The same: the machine's CPU time per update, µs | 281 (259-283) | 425 (425-432) |
+
+Durable updates cost the same within the ranges. **Early updates are much slower at that rate (EARLY9).** 04e39d27 still had a p99 of 6.8 to 7.6 ms there.
+The cause was not measured. The likeliest is that an early result now waits until a majority has submitted its record to the kernel.
+`up` of a new cluster took 2.9 s in place of 0.6 s with 04e39d27, for the poll of the clients.

@@ -16,16 +16,27 @@ That showed a further flaw: a busy leader could spend the whole timeout on sendi
 
 **Third fix (LW3).** An independent model-run test of the second found that a reset of that connection within 250 ms before the poll also hid the client. A client now sends `Disconnect` when it closes, and any other end of a subscription shortly before the poll causes the second one.
 
-**Fourth fix.** With more than 32 replicas, those of one host shared a connection, and the restart waited for only one of its attempts. The 128 connections are now divided among the replicas, and the restart waits for the largest group.
-A group tries one replica per 2 s, also while they refuse it. A replica now tells the leader whether it relays any witness, and of each such connection that ends without a `Disconnect`. The loss of either causes the second poll.
+**Fourth fix.** A replica now tells the leader whether it relays any witness, and of each such connection that ends without a `Disconnect`. The loss of either causes the second poll.
 `client_poll.pml` showed that a reset which only the leader receives needs a longer memory of such losses, 4.9 s in place of 2.65 s. Three simulated attempts did not show that case, so only the model tests it.
 
-**Still open.**
+**Still open.** With more than 32 replicas, those of one host are tried in turn, and the restart waits for only one attempt. A replica that answers but reaches no leader keeps the client for 30 s.
+A process that uses half of its descriptor limit opens no parallel connections, and a replica at its limit refuses witnesses. The second fix had neither limit, and that caused [QZ1](QZ1.md).
 
-- A group within one host stays for 30 s with a replica that answers but reaches no leader, because that is also what every replica does while no manager leads. Leaving after 2 s closes the case, but 4,000 clients would then make 256,000 handshakes per second in each outage of the managers.
-- A process that uses half of its descriptor limit opens no parallel connections, and a replica at its limit refuses witnesses. The second fix had neither limit, and that caused [QZ1](QZ1.md).
+**Failed attempt (RV1, RV4).** The 128 connections were divided among the replicas, whatever their hosts, and the restart waited for the largest group. That closed the case of silent replicas in the simulation, and `up` of 600 replicas took 16 s in place of 4 s.
+An independent model-run test found two regressions, so it was undone.
 
-**Cost.** Up to 128 more connections per client while it reaches no leader. About 2.25 s more per restart or first start for each further 128 replicas, so 11.65 s in all with 600. 4.9 s more per restart beside a paused or silent client or replica, or a client that is killed meanwhile.
+- With 126 replicas, TLS and 192 clients on three cores, a kill of the only manager lowered the commits from 185 to 2 per second for the whole outage. The 24,000 handshakes timed out, and were repeated.
+- The connections of 4 clients in one process used half of its 1,024 descriptors. 18 of its 20 clients then missed the poll, and their nodes served old bytes.
 
-**Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss`, `ClientBehindManySilentHostsIsAsked`, `SilentLeaderLinkTest`, `ClientWhoseSubscriptionIsResetJustBeforeThePollIsAsked`, `ClientReachesTheOnlyAnsweringReplicaOfAHost` and `RelayedClientTest`.
+With c connections, a client needs n / c attempts for n replicas, so each design trades the wait against the load. These were not built.
+
+| Design | Problem |
+|---|---|
+| Wait one attempt per replica of the largest group | 14 s for 200 hosts of three replicas, and 22 minutes for one host of 600. |
+| Wait one more attempt per unregistered replica of a host | It needs 30 s for each that answers, and delays every restart beside a dead replica. |
+| Try further replicas of a host only after a timeout there | An overloaded host would get more handshakes, as in the failed attempt. |
+
+**Cost.** Up to 128 more connections per client while it reaches no leader. 2.25 s more per restart for each further 128 hosts. 4.9 s more per restart beside a paused or silent client or replica, or a client that is killed meanwhile.
+
+**Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss`, `ClientBehindManySilentHostsIsAsked`, `SilentLeaderLinkTest`, `ClientWhoseSubscriptionIsResetJustBeforeThePollIsAsked` and `RelayedClientTest`.
 `ClientWitnessKnownBugTest` has the expected failures. `SilentClientsDelayARestartByOneMorePoll` and the tests with `pause_beyond_client_poll` allow exactly those 4.9 s more.

@@ -67,12 +67,11 @@ void WitnessLink::send_claim(const DataLossClaim& claim) {
 void WitnessLink::open_connection() {
   is_standby_attempt_ = !is_standby_attempt_ && !standby_address_.empty();
   const SelectedReplica server = is_standby_attempt_ ? SelectedReplica{.address = standby_address_}
-                                 : group_
-                                     ? group_->replicas[++replica_cursor_ % group_->replicas.size()]
-                                     : select_replica(membership_, ++replica_cursor_);
+                                 : group_            ? group_->select_replica(++replica_cursor_)
+                                          : select_replica(membership_, ++replica_cursor_);
   attempt_time_ = scheduler_.get_time();
-  leaderless_deadline_ =
-      attempt_time_ + (group_ && group_->host_count == 1 ? kSingleHostHoldTime : kMaxAnswerTimeout);
+  leaderless_deadline_ = attempt_time_ + (group_ && group_->hosts.size() == 1 ? kSingleHostHoldTime
+                                                                              : kMaxAnswerTimeout);
   if (server.address == own_address_ || exceeds_descriptor_usage(DescriptorUsage::kLow)) {
     return try_next_server();
   }
@@ -133,8 +132,12 @@ bool WitnessLink::handle_message(const ProofRequest& request) {
 
 void WitnessLink::try_next_server() {
   close_connection();
-  if (group_)
-    return timer_.start_at(attempt_time_ + kMaxAnswerTimeout, [this] { open_connection(); });
+  if (group_) {
+    // While the servers refuse it, a small group tries each of them once per kMaxAnswerTimeout.
+    const auto server_count = std::ssize(group_->hosts) * std::ssize(group_->hosts.front());
+    const Duration interval = std::max(kMaxAnswerTimeout / server_count, kMaxBackoff);
+    return timer_.start_at(attempt_time_ + interval, [this] { open_connection(); });
+  }
   timer_.start_after(draw_backoff(scheduler_, kInitialBackoff, failure_count_++, kMaxBackoff),
                      [this] { open_connection(); });
 }

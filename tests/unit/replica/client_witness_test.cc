@@ -227,9 +227,8 @@ class HighUsageNetwork final : public Network {
   Network& network_;
 };
 
-// All replicas share one host name. The parameters are their number, and the seconds of the outage.
-class SharedHostTest : public SilentServersTest,
-                       public testing::WithParamInterface<std::tuple<NodeId, int>> {
+// All replicas share one host name, and so one connection of the client.
+class SharedHostTest : public SilentServersTest {
  protected:
   void start_shared_host(NodeId node_count, size_t replica_count = 1) {
     add_machine(config_.managers[0].address, std::nullopt);
@@ -250,25 +249,18 @@ class SharedHostTest : public SilentServersTest,
   }
 };
 
-TEST_P(SharedHostTest, ClientReachesTheOnlyAnsweringReplicaOfAHost) {
-  const auto [node_count, outage_seconds] = GetParam();
-  start_shared_host(node_count);
-  const SimulatedDisk::Snapshot old_disk = update_beside_silent_servers();
-  get_replica(0).lose_power();
-  world_.run_for(outage_seconds * 1s);
-  restart_on_snapshot(get_replica(0), old_disk);
-  EXPECT_FALSE(can_new_client_read());
-  wait_until_operator_is_needed();
-  EXPECT_EQ(get_node_status().wait_kind, WaitKind::kOldCopies);
-}
-
-INSTANTIATE_TEST_SUITE_P(, SharedHostTest,
-                         testing::Combine(testing::Values(33, kMaxWitnessGroupCount + 1),
-                                          testing::Values(16, 26)));
-
 // Each function returns whether a restart after `outage` serves old bytes.
 class MissedPollScenario : public SharedHostTest {
  public:
+  bool restart_beside_silent_replicas(Duration outage) {
+    start_shared_host(kMaxUngroupedReplicaCount + 1);
+    const SimulatedDisk::Snapshot old_disk = update_beside_silent_servers();
+    get_replica(0).lose_power();
+    world_.run_for(outage);
+    restart_on_snapshot(get_replica(0), old_disk);
+    return can_new_client_read();
+  }
+
   bool restart_with_few_free_descriptors(Duration outage) {
     start_cluster(1, 64);
     HighUsageNetwork network(client_process_);
@@ -282,9 +274,9 @@ class MissedPollScenario : public SharedHostTest {
     return can_new_client_read();
   }
 
-  // The client reaches only two replicas, which share one of its connections.
+  // The client reaches only two replicas, one of which reaches no leader.
   bool restart_beside_leaderless_replica(Duration outage) {
-    start_shared_host(kMaxWitnessGroupCount / 3 + 1, 3);
+    start_shared_host(kMaxUngroupedReplicaCount / 3 + 1, 3);
     const Snapshots old_disks = take_snapshots();
     increment_counter();
     for (TestMachine& machine : machines_) {
@@ -309,6 +301,13 @@ class MissedPollScenario : public SharedHostTest {
 
 // The link that tries all replicas in turn can reach node 0 by chance.
 constexpr Duration kMissedPollOutages[] = {10s, 30s, 50s, 70s, 90s};
+
+TEST(ClientWitnessKnownBugTest, ClientReachesTheOnlyAnsweringReplicaOfAHost) {
+  const bool has_served_old_bytes = std::ranges::any_of(kMissedPollOutages, [](Duration outage) {
+    return MissedPollScenario().restart_beside_silent_replicas(outage);
+  });
+  EXPECT_KNOWN_BUG("WIT7", EXPECT_FALSE(has_served_old_bytes));
+}
 
 TEST(ClientWitnessKnownBugTest, ClientWithFewFreeDescriptorsIsAsked) {
   const bool has_served_old_bytes = std::ranges::any_of(kMissedPollOutages, [](Duration outage) {
