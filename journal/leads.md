@@ -67,7 +67,6 @@ Independent model-run tests also reported these from reading the code. They are 
 - An unprivileged mount without search permission might keep a wrong `..`.
 - Appends starved once beside another mount's truncations, and an unprivileged mount twice gave `ESTALE` for a write beside another mount's renames.
 - A leader's confirmation of the nodes may come from another node than the one whose size is in doubt.
-- Without a leader, all clients open their further connections at the same instant, which might delay commits.
 - On etcd, a replaced manager and its successor might take over from each other every 10 s.
 - An election might wait for a stalled disk's sync of a generation although another candidate needs none. One of 12 trials still ended in the wait of [RZ1](bugs/RZ1.md).
 - `sendfile` beside truncations and `fallocate` stalls the file's calls for 2 s.
@@ -107,3 +106,6 @@ The simulator's `disk_loss` profile missed its limit of 10 s in 3 of 15,000 seed
 - A replica that switches from a direct connection to its proxy registers again, and postpones the poll of the clients.
 - Beside a manager that has lost power, such a replica took over 5 s to find the leader again.
 - Both polls of the clients took 9.1 s, which left too little time for the catch-up.
+- The trusted mark of a voter that is cut off lasts up to 7.5 s, which a faster move of the managers might exploit.
+- `status` might advise naming a replica that is only down under `--disks-destroyed`.
+- A mount that is cut off only from the node of its record might serve old bytes for 1 s after its expiry. Two attempts showed none.

@@ -262,6 +262,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [WIT7](WIT7.md) | a client behind silent servers missed the poll of a restart (*partly open*) |
 | [LW3](WIT7.md) | a reset just before the poll hid a witness |
 | [RV1, RV4](WIT7.md) | one witness connection per replica stopped commits and hid clients (undone) |
+| [RV5](RV5.md) | while no manager leads, the clients' handshakes can stall the commits (*open*) |
 | [EARLY9](../cost-of-fixes.md#060) | early acknowledgments are slow at high rates (*open*) |
 | [QZ1](QZ1.md) | while no manager led, the clients' witness connections used up descriptors (*partly open*) |
 | [LW2, LW4](QZ1.md) | a full replica closed the only connection of a witness, or none at all |

@@ -36,7 +36,7 @@ With c connections, a client needs n / c attempts for n replicas, so each design
 | Wait one more attempt per unregistered replica of a host | It needs 30 s for each that answers, and delays every restart beside a dead replica. |
 | Try further replicas of a host only after a timeout there | An overloaded host would get more handshakes, as in the failed attempt. |
 
-**Cost.** Up to 128 more connections per client while it reaches no leader. 2.25 s more per restart for each further 128 hosts. 4.9 s more per restart beside a paused or silent client or replica, or a client that is killed meanwhile.
+**Cost.** Up to 128 more connections per client while it reaches no leader, which can [overload the servers](RV5.md). 2.25 s more per restart for each further 128 hosts. 4.9 s more per restart beside a paused or silent client or replica, or a client that is killed meanwhile.
 
 **Test.** `SilentServersTest.ClientReturnsBeforeThePollAfterAPowerLoss`, `ClientBehindManySilentHostsIsAsked`, `SilentLeaderLinkTest`, `ClientWhoseSubscriptionIsResetJustBeforeThePollIsAsked` and `RelayedClientTest`.
 `ClientWitnessKnownBugTest` has the expected failures. `SilentClientsDelayARestartByOneMorePoll` and the tests with `pause_beyond_client_poll` allow exactly those 4.9 s more.

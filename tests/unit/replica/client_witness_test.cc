@@ -585,6 +585,26 @@ TEST_F(ClientWitnessTest, OnePollFindsTheWitnessAmongThousandsOfClients) {
   EXPECT_EQ(request_count_, kReaderCount + 1);
 }
 
+// The cost of each message stands for that of a TLS handshake.
+TEST_F(ClientWitnessTest, OutageOfTheManagerDelaysNoUpdateOfABusyNode) {
+  start_cluster(1, 8);
+  add_readers(400);
+  get_replica(0).process->set_cpu_costs({.per_message = 1ms});
+  const auto measure_max_latency = [this] {
+    Duration max_latency = {};
+    for (int count = 0; count < 50; ++count) {
+      world_.run_for(100ms);
+      max_latency = std::max(max_latency, increment_counter());
+    }
+    return max_latency;
+  };
+  world_.run_for(10s);
+  ASSERT_LT(measure_max_latency(), 200ms);
+  get_manager().kill();
+  const Duration max_latency = measure_max_latency();
+  EXPECT_KNOWN_BUG("RV5", EXPECT_LT(max_latency, 200ms));
+}
+
 TEST_F(ClientWitnessTest, OldDiskServesNoOldBytesWhileItsClientIsPaused) {
   start_cluster(1);
   const Snapshots old_disks = take_snapshots();
