@@ -15,7 +15,7 @@
 | A paused mount | No fix is possible. A paused and a dead mount leave the same records, and updates must go on after a death. If the whole machine is paused, its first instruction afterwards can be the load, which nothing on that machine precedes. |
 | The old size | `filemap_splice_read` returns 0 at `i_size` without a request. A larger size would make it send one, but a private mapping would then get zeros or `SIGBUS` for sizes that the file never had, `FIONREAD` a wrong count, and an append a wrong offset. |
 | A cached descriptor | A choice. Its pages are all of one version, and it can never get the new one. A drop would end each program that runs from the mount in a long outage. |
-| Pages behind one whose fill already waits, and a `--client-timeout` below 2.5 s | The drop waits for that page, and follows the last poll by at least 2 s. |
+| Pages behind one whose fill already waits ([MV4](FV7-MV4.md)), and a `--client-timeout` below 2.5 s | The drop waits for that page, and follows the last poll by at least 2 s. |
 
 **Cost.** In an outage of over 6 s, with the default options, each access to a mapping of a writable file waits, and gives `SIGBUS` after `--timeout`. That includes the code of a shared library with a write permission bit.
 

@@ -675,6 +675,8 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [WX1](WX1.md) | beside clients, `fs check` called a damaged file system consistent |
 | [FV5](FV5.md) | after a publication, `sendfile` on a mount copied the external file as an empty one |
 | [FV6](FV6.md) | a client's own pending writes blocked its heartbeats |
+| [FV7, MV4](FV7-MV4.md) | behind a waiting page fill, a mount gives old bytes (*open*) |
+| [MV3, MV5 to MV7](MV3-MV5-MV6-MV7.md) | three regressions and a remainder of the fixes of MZ11, WX1 and FV5 |
 | [FW1](FW1.md) | `mkdir` of a moved directory's name gave `ESTALE` beside other updates (*open* for a directory in use) |
 | [FV1](FV1.md) | a running mount lost a removed open file after an outage |
 | [FV2](FV2.md) | `sendfile` through a hard link that was just opened missed a write |

@@ -1,12 +1,14 @@
 """An update returns only after the other mounts that have its file open have applied it."""
 
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
 import signal
 import struct
 import subprocess
+import tempfile
 import termios
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -14,8 +16,8 @@ import pytest
 from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from mounts import (
-    assert_io_error, mount_file_system, open_descriptor, pause_process, repeat_in_background,
-    requires_fuse, start_script, with_mount_modes,
+    assert_io_error, make_directory_on_node, mount_file_system, open_descriptor, pause_process,
+    repeat_in_background, requires_fuse, start_script, with_mount_modes,
 )
 from system_calls import get_error_number, read_kernel_size
 
@@ -191,6 +193,61 @@ def test_an_expired_mount_returns_no_old_bytes(single_node, tmp_path):
                 data = memory[:]
             wait_until(lambda: os.pread(reader, 3, 0) == memory[:] == b"new", "the correction")
     with expect_known_bug("MZ11"):
+        assert data == b"new"
+
+
+def send_bytes(descriptor, offset):
+    with tempfile.TemporaryFile() as copy:
+        os.sendfile(copy.fileno(), descriptor, offset, 3)
+        return os.pread(copy.fileno(), 3, 0)
+
+
+def test_a_lost_lock_fails_no_page_that_was_cached_before_the_pause(single_node, tmp_path):
+    left, right = tmp_path / "left", tmp_path / "right"
+    with (
+        mount_file_system(single_node, left, "--client-timeout", "4s") as mount,
+        mount_file_system(single_node, right),
+    ):
+        (right / "file").write_bytes(b"old")
+        with (
+            open_descriptor(left / "file") as reader,
+            open(left / "lock", "w") as holder,
+            open(right / "lock") as waiter,
+        ):
+            assert send_bytes(reader, 0) == b"old"
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            with pause_process(mount.pid):
+                fcntl.flock(waiter, fcntl.LOCK_EX)
+            wait_until(lambda: get_error_number(os.stat, left / "lock") == errno.EIO, "the loss")
+            data = send_bytes(reader, 0)
+            get_error_number(fcntl.flock, holder, fcntl.LOCK_UN)
+    assert data == b"old"
+
+
+def test_a_waiting_page_fill_hides_no_write(start_cluster, tmp_path):
+    """A lock makes the fills of its mount need the node of that mount's record."""
+    cluster = start_cluster(node_count=2, replica_count=1)
+    left, right, offset = tmp_path / "left", tmp_path / "right", 4 << 20
+    with mount_file_system(cluster, right):
+        make_directory_on_node(right / "directory", 1)
+    with (
+        mount_file_system(cluster, left),
+        mount_file_system(cluster, right, "--client-timeout", "4s"),
+        open_descriptor(right / "file", os.O_WRONLY | os.O_CREAT) as writer,
+        open(left / "directory/lock", "w") as holder,
+        open_descriptor(left / "file") as reader,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        os.pwrite(writer, b"old", offset)
+        assert send_bytes(reader, offset) == b"old"
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        with pause_process(cluster.get_primary(1)["pid"]):
+            wait([executor.submit(send_bytes, reader, 0)], timeout=1)
+            os.pwrite(writer, b"new", offset)
+            sent = executor.submit(send_bytes, reader, offset)
+            wait([sent], timeout=1)
+        data = sent.result()
+    with expect_known_bug("FV7", is_race=True):
         assert data == b"new"
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 
@@ -82,6 +83,32 @@ def test_check_of_an_idle_cluster_needs_no_snapshot(start_cluster):
     cluster = start_cluster(node_count=2)
     cluster.run("fs", "format")
     wait_until(lambda: "snapshot" not in cluster.run("fs", "check").stderr, "a scan that counts")
+
+
+def test_check_of_an_idle_cluster_ignores_a_planned_node(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("fs", "format")
+    cluster.run("add-nodes", "--nodes", 1, "--no-start")
+    wait_until(lambda: cluster.run("fs", "check", check=False).returncode == 0, "a valid scan")
+
+
+def test_check_counts_the_updates_of_a_node_that_its_cluster_file_lacks(start_cluster, tmp_path):
+    def requests_snapshot():
+        command = [MINITX, "fs", "check", "--cluster", old_file, "--temporary-directory", tmp_path]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            is_requested = "snapshot" in process.stderr.readline()
+            # Without a manager the snapshot cannot finish.
+            process.kill()
+        return is_requested
+
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.run("fs", "format")
+    old_file = shutil.copy(cluster.cluster_file, cluster.cluster_file.with_name("old.toml"))
+    cluster.run("add-nodes", "--nodes", 1)
+    kill_process(cluster.get_status()["managers"][0]["pid"])
+    # The file system does not use that byte.
+    with repeat_in_background(lambda _: cluster.run("exec", "add 1 1048576 1")):
+        wait_until(requests_snapshot, "a scan beside an update")
 
 
 def test_check_under_load_survives_a_failover(start_cluster):

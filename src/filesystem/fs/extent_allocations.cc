@@ -309,7 +309,9 @@ Task<> run_publication(Volume& volume, InodeId inode, const std::vector<WrittenE
                          is_open_on_mount);
   };
   const auto result = co_await run_removal(volume, stage).capture();
-  if (result.ok() && is_open_on_mount) co_await wait_for_mounts(volume, inode, ChangeKind::kOther);
+  // The allocations are forgotten, so the caller could not repeat the call after an error here.
+  if (result.ok() && is_open_on_mount)
+    (void)co_await wait_for_mounts(volume, inode, ChangeKind::kOther).capture();
   if (result.ok()) co_return kDone;
   Error error = result.error();
   for (const WrittenExtent& written : extents) {

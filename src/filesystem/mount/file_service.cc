@@ -150,6 +150,17 @@ Task<> FileService::read_file(Request& request, FuseNodeId node_id, uint64_t off
   if (fills_pages) {
     // The error of a page fault is SIGBUS, which a handled signal must not cause.
     request.ignore_interrupts();
+    // The bytes that were cached before such a drop must not depend on this mount's locks.
+    const auto is_unchanged = [&] {
+      return node->dropped_data_version == node->inode->attributes.data_version;
+    };
+    if (is_unchanged()) {
+      fs::Cancellation unfenced;
+      unfenced.omit_fences();
+      Bytes data = co_await cache_.read_pages(node, offset, length).attach_cancellation(unfenced);
+      if (is_unchanged()) request.send_reply(std::move(data));
+      if (request.has_reply()) co_return kDone;
+    }
     Bytes data = co_await cache_.read_pages(node, offset, length);
     request.send_reply(std::move(data));
     co_return kDone;

@@ -90,6 +90,8 @@ struct Node {
   uint32_t writable_handle_count = 0;
   uint32_t cached_handle_count = 0;
   uint64_t cached_data_version = 0;
+  // The data version of the pages that were last dropped because their node did not answer.
+  std::optional<uint64_t> dropped_data_version;
   // The handle of FUSE_CREATE, until a request shows that its open has returned. Otherwise 0.
   HandleId creating_handle_id = 0;
   // The name under which a lookup without a thread id has last returned this shared node.

@@ -110,6 +110,7 @@ void NoticeService::drop_unconfirmed_pages(Poll& poll) {
     // A cached descriptor never gets other bytes, so a drop would only end a running program.
     if (!node->kernel.page_version || node->handle_count == node->cached_handle_count) continue;
     const fs::Attributes& attributes = node->inode->attributes;
+    node->dropped_data_version = attributes.data_version;
     // Pages of any other version count as stale.
     node->kernel.page_version = ~attributes.data_version;
     context_.requests.start_background_task(

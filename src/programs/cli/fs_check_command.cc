@@ -11,6 +11,7 @@
 #include "cli/progress_printer.h"
 #include "config/cluster_file.h"
 #include "fs/status.h"
+#include "fs/volume.h"
 #include "fs_journal/journal.h"
 #include "minitx/fs/check.h"
 #include "runtime/temporary_directory.h"
@@ -126,23 +127,26 @@ StatusOr<fs::CheckReport> check_snapshot(const CheckCommandOptions& options) {
   return check_backup(options, directory->get_path());
 }
 
-// Returns values of which one changes with each change of a node's bytes, or std::nullopt if a node
-// has no serving primary. The LSNs would also change with the arrival of a reader.
-std::optional<std::vector<uint64_t>> read_update_counters(AdministrationClient& client) {
-  const ClusterStatus status = client.get_cluster_report().status;
-  std::vector<std::pair<NodeId, std::string>> primaries;
+// By node, values of which one changes with each change of its bytes. The LSN would also change
+// with the arrival of a reader. It lacks the nodes without a serving primary.
+using UpdateCounters = std::map<NodeId, std::array<uint64_t, 3>>;
+
+UpdateCounters read_update_counters(AdministrationClient& client) {
+  const ClusterStatus status = client.get_availability_report().status;
+  std::vector<std::pair<NodeId, std::string>> targets;
   for (NodeId node_id = 0; node_id < status.nodes.size(); ++node_id) {
     const NodeStatus& node = status.nodes[node_id];
-    const ReplicaStatus* primary = find_primary(node);
-    if (primary == nullptr) return std::nullopt;
-    primaries.emplace_back(node_id, node.config.replicas[primary - node.replicas.data()].address);
+    if (const ReplicaStatus* primary = find_primary(node))
+      targets.emplace_back(node_id, node.config.replicas[primary - node.replicas.data()].address);
   }
   // The manager's copy of a replica's status can be old.
-  std::vector<uint64_t> counters;
-  for (const ReplicaStatus& primary : client.poll_replicas(primaries)) {
-    if (!primary.is_serving) return std::nullopt;
-    counters.insert(counters.end(), {primary.ballot, get_statistic(primary, "commit_count"),
-                                     get_statistic(primary, "undone_count")});
+  const std::vector<ReplicaStatus> primaries = client.poll_replicas(targets);
+  UpdateCounters counters;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    const ReplicaStatus& primary = primaries[index];
+    if (!primary.is_serving) continue;
+    counters[targets[index].first] = {primary.ballot, get_statistic(primary, "commit_count"),
+                                      get_statistic(primary, "undone_count")};
   }
   return counters;
 }
@@ -154,11 +158,13 @@ StatusOr<fs::CheckReport> check_cluster(const CheckCommandOptions& options,
   if (options.is_online) return check_snapshot(options);
   if (options.is_offline) return check_metadata(options, file_system);
   MINITX_ASSIGN_OR_RETURN(const auto client, AdministrationClient::create(options.cluster_file));
-  const auto initial_counters = read_update_counters(*client);
+  const UpdateCounters initial_counters = read_update_counters(*client);
   MINITX_ASSIGN_OR_RETURN(fs::CheckReport report, check_metadata(options, file_system));
-  if (report.is_consistent() && initial_counters &&
-      initial_counters == read_update_counters(*client))
+  if (report.is_consistent() &&
+      initial_counters.size() >= file_system.get_volume().channel.get_node_count() &&
+      initial_counters == read_update_counters(*client)) {
     return report;
+  }
   fmt::print(stderr,
              "the scan met damage or concurrent updates, so the check repeats on a snapshot; "
              "if no client runs, --offline needs none\n");

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "fs/volume.h"
 #include "mount_fixture.h"
 
@@ -70,6 +72,19 @@ TEST_F(FileServiceTest, TheKernelHasTheSizeAfterAPublication) {
   EXPECT_EQ(kernel_.inodes[node_id].size, 12288);
   run_task(client->truncate(file, 1));
   EXPECT_EQ(kernel_.inodes[node_id].size, 1);
+}
+
+TEST_F(FileServiceTest, APublicationSucceedsIfItsWaitForAMountTimesOut) {
+  const fs::Pool pool = run_task(fs_->create_pool("disks", 1 << 30, 4096));
+  const fs::InodeId file = run_task(fs_->create(root_, "external", {.pool = pool.id})).inode;
+  const std::unique_ptr<fs::FileSystem> silent = open_file_system();
+  fs::MountInterface(*silent).accept_change_notices();
+  run_task(silent->open_inode(file));
+  const std::unique_ptr<fs::FileSystem> client = open_file_system({.timeout = 2s});
+  const fs::WrittenExtent extent = {run_task(client->allocate_extent(file, 4096)), 0, 4096};
+  // The timeout is in real time, and the wait in virtual time.
+  cluster_.schedule_callback(1s, [] { std::this_thread::sleep_for(2s); });
+  EXPECT_EQ(get_errno(client->publish_extents(file, {extent})), 0);
 }
 
 TEST_F(FileServiceTest, AnOpenGetsTheSizeOfAConcurrentWriteThroughAnotherName) {
