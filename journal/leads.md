@@ -28,6 +28,8 @@ Suspected bugs, and whether a test reproduced them.
 | A transient read error duplicates the sequence of a log segment. | Reproduced | [SW4](bugs/SW4.md) |
 | A damaged `log.confirmation` beside a recycled segment makes a replica refuse an intact log. | Reproduced | [SW5](bugs/SW5.md) |
 | The `cluster.toml.lock` of a killed editor blocks the other members of a group. | Reproduced | [SW6](bugs/SW6.md) |
+| An unreadable block of `log.tail` undoes early results. | Reproduced | [TAIL9](bugs/TAIL9.md) |
+| An export replaces a node that a concurrent one has just finished. | Fixed, by reading | [OV1](bugs/OV1.md) |
 | `down` hides a failed stop. | Reproduced | [UW2](bugs/UW2.md) |
 | A hung read during the verification of a stop blocks its timeout. | Harmless, by reading | [UW2](bugs/UW2.md) |
 | The rename of a journal's link races with a copy of a running follower's directory. | Harmless, by reading | The copy can lack the link, and then counts as damaged; `test_damaged_journal_is_reported_and_loses_nothing` has that state. With two names, a start takes the later. |
@@ -72,25 +74,14 @@ Independent model-run tests also reported these from reading the code. They are 
 - `sendfile` beside truncations and `fallocate` stalls the file's calls for 2 s.
 - Any `ulimit -v` caps `max_buffer_bytes`, which might void the workarounds of PASS3 and PX7.
 - A salvage's chunk repair might fail for ever if two replicas have the same last chunk damaged, and their checkpoints straddle an `enlarge`.
-- Of two concurrent exports, one might delete a node that the other has just reported as finished.
 - A restarted sole replica might exit if `extents` is removed while it loads, although its descriptor could still read everything.
 - `config --update` might revert the move of a sole replica that was made with `--no-start`.
-- An unreadable `log.tail` is ignored, so a kill and a transient read error might undo early results.
 - A restarted follower that has written no frame might store a new persisted LSN only after 5 s, in place of 200 ms.
 - `announce_change` might miss a hold that is outside its inode's group and is replaced twice.
 - `are_valid_entries` might call an extent on a node that the client does not know yet damaged.
 - A publication that replaces 8,192 maximal extents might exceed the size limit of a request.
 - An idle mount might keep removed FIFOs that had hard links.
 - The `ENOLCK` rule for a failed lookup might miss a runtime that changes threads between the lock and the `stat`.
-
-An independent model-run test of the operator's tools saw these on real processes, and did not reduce them to a script.
-
-- A power loss during a salvage on one machine left a complete `backup.json` and no tombstones, in 1 of 40 runs.
-- A repeated `replace --host` does not start the replicas that the interrupted one had moved.
-- `status` advises `salvage` for a planned node that is only unformatted.
-- `replace --data-directory` with a trailing slash puts the logs inside that directory.
-- `release --to` accepts the proxy's port.
-- Purging the package leaves `__pycache__`.
 
 Tests of the latest fixes left these from reading the code. They are undecided.
 

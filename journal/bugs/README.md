@@ -187,6 +187,10 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [CZ2](CZ2.md) | a graceful stop discarded the only copy of a removed file |
 | [LZ6](LZ6.md) | a graceful stop discarded the only copy of a truncated or replaced file |
 | [TW1](TW1.md) | a slow read of the log ended a stop before its verification |
+| [OV1](OV1.md) | a failing export of a second plan made a finished backup unrestorable |
+| [OV2, salvage](OV2-salvage.md) | a replica's former disk proved a node complete |
+| [TOOLS1](TOOLS1.md) | six faults of the operator's tools |
+| [TAIL9](TAIL9.md) | one unreadable block hid the whole tail file |
 | [TW2](TW2.md) | a proxy that stops before its followers leaves its journals |
 | [TW3](TW3.md) | a sole replica on a full disk exited without verifying its files |
 | [TW4](TW4.md) | a killed export left a partial node that counted as finished |

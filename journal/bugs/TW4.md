@@ -10,6 +10,6 @@
 
 **Cost.** One more sync of the directory per node.
 
-**Remainder.** A killed replacement leaves `node-N/staging` until the next replacement, and the earlier plan's export then needs its source again.
+**Remainder.** A killed replacement left `node-N/staging`, and the earlier plan's export needed its source again. [OV1](OV1.md) fixes both.
 
 **Test.** `test_killed_replacement_of_an_export_leaves_no_partial_node_as_finished` kills the export at each removal.

@@ -153,6 +153,15 @@ def test_package_has_executable_maintainer_scripts(package_root):
     assert "daemon-reload" in (package_root / "DEBIAN/postrm").read_text()
 
 
+def test_package_removes_the_bytecode_of_its_python_client(package_root):
+    directory = package_root / "usr/lib/python3/dist-packages/minitx"
+    run_program(sys.executable, "-m", "compileall", "-q", directory)
+    assert (directory / "__pycache__").is_dir()
+    # With `remove`, the script would also stop this machine's services.
+    run_program(package_root / "DEBIAN/prerm", "upgrade", DPKG_ROOT=package_root)
+    assert not (directory / "__pycache__").exists()
+
+
 def test_package_has_the_changelog_where_the_manual_links_to_it(package_root):
     manual_directory = package_root / "usr/share/doc/minitx/docs"
     assert "(../CHANGELOG.md#upgrade-steps)" in (manual_directory / "operations.md").read_text()

@@ -166,3 +166,23 @@ def test_replaced_replica_with_its_own_cluster_file_is_not_lossless(start_cluste
     cluster.cluster_file.write_text(old_file_text)
     report = cluster.run_json("salvage", "--dry-run")
     assert not report["is_lossless"]
+
+
+def test_superseded_directory_proves_no_node_complete(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.run("write", 0, 0, "old", "--timeout", "60s")
+    wait_until(lambda: len({each["synced_lsn"] for each in cluster.get_replicas(0)}) == 1,
+               "equal synced LSNs")
+    directory, former_directory = cluster.directory / "node-0-2", cluster.directory / "former"
+    cluster.stop("--node", 0, "--replica", 2)
+    directory.rename(former_directory)
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.stop("--kill", "--node", 0, "--replica", 1)
+    cluster.run("write", 0, 0, "new", "--timeout", "60s")
+    cluster.stop("--kill")
+    # No witness of the second update survives.
+    for name in ("manager-0", "node-0-0", "node-0-2"):
+        shutil.rmtree(cluster.directory / name)
+    former_directory.rename(directory)
+    assert list_incomplete_nodes(cluster.run_json("salvage", "--dry-run")) == [0]

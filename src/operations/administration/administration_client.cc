@@ -98,7 +98,7 @@ void describe_unlisted_node(NodeStatus& node) {
       std::ranges::any_of(node.replicas, [](const ReplicaStatus& replica) {
         return replica.role != ReplicaRole::kDown && !replica.is_intact && replica.is_fenced;
       });
-  node.wait_kind = has_unformatted_replica ? WaitKind::kLostCopies : WaitKind::kNotJoined;
+  node.wait_kind = WaitKind::kNotJoined;
   node.needs_operator = has_unformatted_replica;
   node.wait_reason =
       "cluster.toml lists the node, but it joins only once all its replicas run on formatted "

@@ -17,6 +17,9 @@ using NameSet = std::set<std::string>;
 constexpr std::string_view kSalvageAdvice =
     "stop the cluster and run `minitx salvage`, or `minitx restore` a backup";
 
+constexpr std::string_view kFormatAdvice =
+    "if the node is new, stop its replicas, run `minitx format` on their hosts, and start them";
+
 NameSet list_running_hosts(const ClusterReport& report) {
   NameSet hosts;
   for (const ManagerStatus& manager : report.managers) {
@@ -98,14 +101,13 @@ std::string advise_on_wait(const NodeStatus& node, std::string_view resume_comma
     case WaitKind::kAbsentWitness:
       return "start the other nodes and the managers, or repair their network";
     case WaitKind::kNotJoined:
+      if (node.needs_operator) return std::string(kFormatAdvice);
       return "start the stopped replicas with `minitx up`, and with --format if the node is new; "
              "`minitx add-nodes --cancel` removes a planned node";
     case WaitKind::kLostCopies:
       if (node.ballot == 0 && count_down_replicas(node) == 0) {
-        return fmt::format(
-            "if the node is new, stop its replicas, run `minitx format` on their hosts, and start "
-            "them; otherwise bring back its disks, or {}",
-            kSalvageAdvice);
+        return fmt::format("{}; otherwise bring back its disks, or {}", kFormatAdvice,
+                           kSalvageAdvice);
       }
       [[fallthrough]];
     case WaitKind::kAbsentReplica:

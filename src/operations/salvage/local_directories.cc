@@ -1,6 +1,5 @@
 #include "salvage/local_directories.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -9,6 +8,7 @@
 #include "backup/parallel_jobs.h"
 #include "base/errors.h"
 #include "config/files.h"
+#include "runtime/directory_sync.h"
 #include "runtime/linux_disk.h"
 #include "salvage/node_export.h"
 #include "salvage/report.h"
@@ -21,7 +21,7 @@ namespace {
 // The summaries of a whole cluster list about this many closed attempts, which bounds the memory of
 // the plan step.
 constexpr size_t kClusterAttemptCount = size_t{1} << 20;
-constexpr char kStagingName[] = "staging";
+constexpr char kStagingPrefix[] = "export-";
 
 const ClusterProcess* find_process(std::span<const ClusterProcess> processes,
                                    const std::string& address) {
@@ -43,13 +43,33 @@ std::string get_report_name(const SalvagePlan& plan) {
   return fmt::format("salvage-{:016x}.json", plan.cluster_id);
 }
 
+// Holds a node while the directory of that node has the export of another plan.
+std::string get_staging_directory(const std::string& output_directory, NodeId node_id,
+                                  Lsn exported_lsn) {
+  return fmt::format("{}/{}{}-{:016x}", output_directory, kStagingPrefix, node_id, exported_lsn);
+}
+
+std::string get_staging_directory(const std::string& output_directory, const NodePlan& plan) {
+  return get_staging_directory(output_directory, plan.node_id, compute_exported_lsn(plan));
+}
+
+bool has_export(const NodePlan& plan, const std::string& directory) {
+  const auto is_exported = read_directory(
+      directory, [&](Disk& disk) { return StatusOr<bool>(is_node_exported(plan, disk)); });
+  return is_exported.ok() && *is_exported;
+}
+
+bool has_staged_export(const NodePlan& plan, const std::string& output_directory) {
+  return has_export(plan, get_staging_directory(output_directory, plan));
+}
+
 // A finished node may be the only copy of its destroyed source. Only a complete node of `plan` is
 // known to have all its updates. The check covers the nodes of other hosts too, so that an export
 // does not replace one part of a backup whose other part must stay.
 Status check_finished_nodes(const SalvagePlan& plan, const std::string& output_directory) {
   return run_parallel_jobs(plan.nodes.size(), [&](size_t index) -> Status {
     const NodePlan& node = plan.nodes[index];
-    if (node.is_complete()) return {};
+    if (node.is_complete() || has_staged_export(node, output_directory)) return {};
     const std::string directory = get_node_directory(output_directory, node.node_id);
     const StatusOr<bool> has_data =
         read_directory(directory, [&](Disk& disk) { return has_data_of_other_plan(node, disk); });
@@ -128,29 +148,48 @@ struct ExportJob {
   std::string directory;
 };
 
-// The finished export of another plan may be the only intact copy, so it stays in `output` until
-// `export_to` has read all of its source, and has finished in a subdirectory.
-Status replace_export(Disk& output, EventLoop& loop, absl::FunctionRef<Status(Disk&)> export_to) {
-  const std::string directory = output.get_directory() + "/" + kStagingName;
-  MINITX_ASSIGN_OR_RETURN(const auto staging,
-                          open_disk(loop, directory, OpenMode::kCreateIfMissing));
-  const absl::Cleanup remove_directory = [&] { rmdir(directory.c_str()); };
-  if (Status status = export_to(*staging); !status.ok()) {
-    std::ignore = BlockingWriter(loop, *staging, make_wait_function(loop)).remove_files();
-    return status;
+// The metadata goes first, so a partly removed directory does not count as finished.
+Status remove_export(Disk& disk, EventLoop& loop) {
+  MINITX_RETURN_IF_ERROR(BlockingWriter(loop, disk, make_wait_function(loop)).remove_files());
+  const std::string& directory = disk.get_directory();
+  return rmdir(directory.c_str()) == 0 ? Status() : make_system_error("remove", directory);
+}
+
+Status rename_export(const std::string& old_path, const std::string& new_path) {
+  if (rename(old_path.c_str(), new_path.c_str()) != 0) {
+    return make_system_error("rename", old_path + " to " + new_path);
   }
-  BlockingWriter writer(loop, output, make_wait_function(loop));
-  MINITX_RETURN_IF_ERROR(writer.remove_files());
-  // In ascending order, the metadata comes last.
-  MINITX_ASSIGN_OR_RETURN(const auto names, staging->list_files());
-  for (const std::string& name : names) {
-    MINITX_RETURN_IF_ERROR(output.rename_file(fmt::format("{}/{}", kStagingName, name), name));
-    std::optional<Status> result;
-    output.sync_directory([&](const Status& status) { result = status; });
-    loop.run_until([&] { return result.has_value(); });
-    MINITX_RETURN_IF_ERROR(*result);
+  return sync_directory_tree(new_path);
+}
+
+// Makes the finished `staging` the node's directory, which `output` has locked. A backup needs all
+// nodes of one plan, and the source of another plan's node may be destroyed, so that node stays.
+Status replace_export(const NodePlan& plan, Disk& staging, Disk& output, EventLoop& loop) {
+  const std::string& directory = output.get_directory();
+  if (const auto copy = StoredCopy::open(output, plan.cluster_id, plan.node_id); copy.ok()) {
+    MINITX_RETURN_IF_ERROR(
+        rename_export(directory, get_staging_directory(get_parent_directory(directory),
+                                                       plan.node_id, copy->get_last_lsn())));
+  } else {
+    MINITX_RETURN_IF_ERROR(remove_export(output, loop));
   }
-  return {};
+  return rename_export(staging.get_directory(), directory);
+}
+
+// Puts back the node of `plan` that another plan has replaced, or that a killed export has staged.
+Status reuse_staged_export(const NodePlan& plan, const std::string& output_directory) {
+  if (!has_staged_export(plan, output_directory)) return {};
+  MINITX_ASSIGN_OR_RETURN(const auto loop, EventLoop::create());
+  MINITX_ASSIGN_OR_RETURN(const auto output,
+                          open_disk(*loop, get_node_directory(output_directory, plan.node_id),
+                                    OpenMode::kCreateIfMissing));
+  const auto staging =
+      open_disk(*loop, get_staging_directory(output_directory, plan), OpenMode::kExisting);
+  // Another host may have done this meanwhile.
+  if (staging.status().code() == StatusCode::kNotFound || is_node_exported(plan, *output))
+    return {};
+  MINITX_RETURN_IF_ERROR(staging.status());
+  return replace_export(plan, **staging, *output, *loop);
 }
 
 Status run_export_job(const ExportJob& job, std::span<const ClusterProcess> processes,
@@ -174,8 +213,19 @@ Status run_export_job(const ExportJob& job, std::span<const ClusterProcess> proc
     return export_node(job.plan, source_disk.get(), disk, *loop, make_wait_function(*loop),
                        count_bytes, std::move(repair_images));
   };
-  const bool is_finished = StoredCopy::open(*output, job.plan.cluster_id, job.plan.node_id).ok();
-  return is_finished ? replace_export(*output, *loop, export_to) : export_to(*output);
+  // A concurrent export may have held the lock.
+  if (is_node_exported(job.plan, *output)) return {};
+  if (!StoredCopy::open(*output, job.plan.cluster_id, job.plan.node_id).ok()) {
+    return export_to(*output);
+  }
+  MINITX_ASSIGN_OR_RETURN(const auto staging,
+                          open_disk(*loop, get_staging_directory(output_directory, job.plan),
+                                    OpenMode::kCreateIfMissing));
+  if (Status status = export_to(*staging); !status.ok()) {
+    std::ignore = remove_export(*staging, *loop);
+    return status;
+  }
+  return replace_export(job.plan, *staging, *output, *loop);
 }
 
 // Returns the repairs that `processes` contribute to the nodes of other hosts.
@@ -194,10 +244,29 @@ std::vector<ExportJob> list_repair_jobs(const SalvagePlan& plan,
   return jobs;
 }
 
-bool is_job_finished(const ExportJob& job) {
-  const auto is_exported = read_directory(
-      job.directory, [&](Disk& disk) { return StatusOr<bool>(is_node_exported(job.plan, disk)); });
-  return is_exported.ok() && *is_exported;
+bool is_job_finished(const ExportJob& job) { return has_export(job.plan, job.directory); }
+
+// Does nothing unless `output_directory` has every node of `plan`, and all are complete. A failure
+// costs only space.
+void remove_staged_exports(const SalvagePlan& plan, const std::string& output_directory) {
+  std::vector<std::string> directories;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(output_directory, error)) {
+    if (entry.path().filename().native().starts_with(kStagingPrefix)) {
+      directories.push_back(entry.path());
+    }
+  }
+  const auto is_final = [&](const NodePlan& node) {
+    return node.is_complete() &&
+           has_export(node, get_node_directory(output_directory, node.node_id));
+  };
+  if (directories.empty() || !std::ranges::all_of(plan.nodes, is_final)) return;
+  const auto loop = EventLoop::create();
+  if (!loop.ok()) return;
+  for (const std::string& directory : directories) {
+    const auto disk = open_disk(**loop, directory, OpenMode::kExisting);
+    if (disk.ok()) std::ignore = remove_export(**disk, **loop);
+  }
 }
 
 }  // namespace
@@ -239,6 +308,9 @@ Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProces
   MINITX_RETURN_IF_ERROR(check_outside_sources(output_directory, processes));
   MINITX_RETURN_IF_ERROR(check_output_directory(plan, output_directory));
   MINITX_RETURN_IF_ERROR(check_sources_unchanged(plan, processes));
+  MINITX_RETURN_IF_ERROR(run_parallel_jobs(plan.nodes.size(), [&](size_t index) {
+    return reuse_staged_export(plan.nodes[index], output_directory);
+  }));
   std::vector<ExportJob> repair_jobs = list_repair_jobs(plan, processes, output_directory);
   std::erase_if(repair_jobs, is_job_finished);
   std::vector<ExportJob> node_jobs;
@@ -266,7 +338,8 @@ Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProces
     return run_export_job(node_jobs[index], processes, output_directory, count_bytes);
   };
   MINITX_RETURN_IF_ERROR(run_parallel_jobs(node_jobs.size(), progress, run_export));
-  return save_catalog(make_catalog(plan), output_directory);
+  remove_staged_exports(plan, output_directory);
+  return {};
 }
 
 Status check_sources_unchanged(const SalvagePlan& plan, std::span<const ClusterProcess> processes) {

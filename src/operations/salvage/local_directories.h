@@ -16,7 +16,7 @@ StatusOr<std::vector<SourceSummary>> summarize_directories(
 std::vector<const NodePlan*> list_local_nodes(const SalvagePlan& plan,
                                               std::span<const ClusterProcess> processes);
 
-// Writes the JSON report, the local repairs of other hosts' nodes, the local nodes and then the
+// Writes the JSON report, the local repairs of other hosts' nodes and the local nodes, but not the
 // catalog. `output_directory` is new, empty or from an export of the same cluster, whose finished
 // nodes are kept. Fails before the first node if the free space does not suffice.
 Status export_local_nodes(const SalvagePlan& plan, std::span<const ClusterProcess> processes,

@@ -164,6 +164,14 @@ void add_witness(const StoreEvidence& evidence, MergedEvidence& merged) {
   }
 }
 
+void add_generations(const SourceSummary& source, MergedEvidence& merged) {
+  for (const KnownGeneration& known : source.known_generations) {
+    if (known.node_id >= merged.nodes.size() || known.replica_index >= kMaxReplicaCount) continue;
+    uint64_t& directory = merged.nodes[known.node_id].directory_generations[known.replica_index];
+    directory = std::max(directory, known.directory);
+  }
+}
+
 // Every election meets one member of a majority, so only the failure entry of an old disk can have
 // lost a record that a majority holds.
 void add_majority_records(NodeId node_id, MergedEvidence& merged) {
@@ -195,7 +203,8 @@ bool is_manager_list_current(const MergedEvidence& merged, const Membership& mem
     for (const SourceSummary* source : node.sources) {
       const std::optional<size_t> index = node.find_replica_index(*source);
       const Lsn last_lsn = source->copy.get_last_lsn();
-      if (index && last_lsn != 0 && last_lsn < node.watermark_lsns[*index]) {
+      if (index && last_lsn != 0 &&
+          (last_lsn < node.watermark_lsns[*index] || node.is_superseded(*source))) {
         reverted_hosts.push_back(get_replica_host(source->address));
       }
     }
@@ -230,7 +239,8 @@ bool is_persisted_lsn_final(NodeId node_id, const MergedEvidence& merged, bool u
 // it.
 bool is_membership_current(const NodeEvidence& node, const MergedEvidence& merged, bool uses_etcd) {
   const size_t replica_count = std::ranges::count_if(node.sources, [&](const auto* source) {
-    return node.find_replica_index(*source) && source->copy.fingerprint != 0;
+    return node.find_replica_index(*source) && source->copy.fingerprint != 0 &&
+           !node.is_superseded(*source);
   });
   const size_t store_count =
       std::ranges::count_if(merged.sources_by_address, [&](const auto& item) {
@@ -287,7 +297,10 @@ StatusOr<MergedEvidence> merge_summaries(const ClusterConfig& config,
     add_persisted_lsn(entry.node_id, make_lsn(entry.ballot, 0), merged);
     add_primary_watermark(entry, merged.nodes[entry.node_id]);
   }
-  for (const auto& [address, source] : witnesses) add_witness(source->evidence, merged);
+  for (const auto& [address, source] : witnesses) {
+    add_witness(source->evidence, merged);
+    add_generations(*source, merged);
+  }
   const bool uses_etcd = !config.etcd_endpoints.empty();
   const bool are_managers_current = is_manager_list_current(merged, membership, witnesses);
   // Like a move of a manager, a join is synced by a majority of each node before the new one

@@ -19,6 +19,8 @@ struct NodeEvidence {
   // See CopyRecord.
   std::vector<PersistedPosition> persisted_positions;
   std::array<Lsn, kMaxReplicaCount> watermark_lsns{};
+  // By replica index: the highest known Generation::directory.
+  std::array<uint64_t, kMaxReplicaCount> directory_generations{};
   // Half of the managers have stored the last persisted LSN of the node's latest primary, and no
   // other manager can have replaced them.
   bool is_persisted_lsn_final = false;
@@ -29,6 +31,11 @@ struct NodeEvidence {
 
   // Returns std::nullopt if `source` is no member, and so counts toward no quorum.
   std::optional<size_t> find_replica_index(const SourceSummary& source) const;
+  // Returns whether another directory has had the address of `source` since. Its votes are unknown.
+  bool is_superseded(const SourceSummary& source) const {
+    const std::optional<size_t> index = find_replica_index(source);
+    return index && source.directory_generation < directory_generations[*index];
+  }
   // Returns whether a source has seen the record at `lsn` as persisted.
   bool is_persisted(Lsn lsn) const {
     const auto found = persisted_lsns.lower_bound(lsn);

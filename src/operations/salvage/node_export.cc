@@ -12,12 +12,6 @@ namespace {
 constexpr size_t kReadAheadChunkCount = 4;
 constexpr size_t kWriteBytes = size_t{8} << 20;
 
-// The index is a hash of the plan. A restore compares it with the catalog, and therefore refuses a
-// directory from another plan.
-Lsn compute_exported_lsn(const NodePlan& plan) {
-  return make_lsn(1, compute_checksum(encode(plan)) % (kMaxLsnIndex / 2) + 1);
-}
-
 Manifest make_empty_manifest(const NodePlan& plan, const SalvagedImage& image) {
   DiscardingImage empty_image;
   empty_image.grow(image.get_size());
@@ -127,6 +121,10 @@ class ChunkReader {
 };
 
 }  // namespace
+
+Lsn compute_exported_lsn(const NodePlan& plan) {
+  return make_lsn(1, compute_checksum(encode(plan)) % (kMaxLsnIndex / 2) + 1);
+}
 
 Catalog make_catalog(const SalvagePlan& plan) {
   Catalog catalog{.cluster_id = plan.cluster_id, .time = plan.time};

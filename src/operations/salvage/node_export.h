@@ -8,6 +8,10 @@
 
 namespace minitx {
 
+// The index is a hash of the plan. A restore compares it with the catalog, and therefore refuses a
+// directory from another plan.
+Lsn compute_exported_lsn(const NodePlan& plan);
+
 Catalog make_catalog(const SalvagePlan& plan);
 
 // Returns whether `output` holds the finished export of `plan`.

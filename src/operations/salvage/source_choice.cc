@@ -231,7 +231,10 @@ class SourceChooser {
       const std::optional<size_t> index = node_.find_replica_index(*log.source);
       const bool is_covered =
           log.get_last_lsn() <= chosen.get_last_lsn() || has_all_data_of(chosen, log);
-      if (!index || !log.source->problem.empty() || !is_covered) continue;
+      if (!index || !log.source->problem.empty() || !is_covered ||
+          node_.is_superseded(*log.source)) {
+        continue;
+      }
       reports[*index].status = {.role = ReplicaRole::kRecovering,
                                 .is_fenced = true,
                                 .is_intact = true,

@@ -106,6 +106,10 @@ StatusOr<SourceSummary> summarize_replica(const ClusterProcess& process, Disk& d
   summary.copy.has_other_address =
       !check_directory_address(record, process.address, disk.get_directory()).ok();
   evidence.memberships.push_back(std::move(record.membership));
+  summary.directory_generation = record.generations.own;
+  for (uint32_t index = 0; index < record.generations.highest.size(); ++index) {
+    summary.known_generations.push_back({node_id, index, record.generations.highest[index]});
+  }
   MINITX_ASSIGN_OR_RETURN(summary.backup_id, read_backup_id(disk, process.cluster_id));
   return summary;
 }
@@ -143,6 +147,9 @@ StatusOr<SourceSummary> summarize_manager_state(const ClusterProcess& process, S
     evidence.known_lsns.push_back({node_id, record.persisted_lsn});
     for (uint32_t index = 0; index < record.copies.watermark_lsns.size(); ++index) {
       evidence.watermarks.push_back({node_id, index, record.copies.watermark_lsns[index]});
+    }
+    for (uint32_t index = 0; index < record.generations.size(); ++index) {
+      summary.known_generations.push_back({node_id, index, record.generations[index].directory});
     }
     for (const PersistedPosition& position : record.copies.persisted_positions) {
       evidence.positions.push_back({node_id, position});

@@ -81,6 +81,14 @@ struct CopySummary {
   Lsn get_last_lsn() const { return ballot_ends.empty() ? 0 : ballot_ends.back(); }
 };
 
+// The highest Generation::directory that a source knows of one replica.
+struct KnownGeneration {
+  NodeId node_id = 0;
+  uint32_t replica_index = 0;
+  uint64_t directory = 0;
+  MINITX_FIELDS(node_id, replica_index, directory)
+};
+
 struct SourceSummary {
   ClusterId cluster_id = 0;
   std::string address;
@@ -98,8 +106,11 @@ struct SourceSummary {
   uint64_t backup_id = 0;
   // A manager's ClusterState::reverted_hosts.
   std::vector<std::string> reverted_hosts;
+  // A replica's DirectoryGenerations::own.
+  uint64_t directory_generation = 0;
+  std::vector<KnownGeneration> known_generations;
   MINITX_FIELDS(cluster_id, address, is_manager, node_id, problem, evidence, finished_ballots, copy,
-                backup_id, reverted_hosts)
+                backup_id, reverted_hosts, directory_generation, known_generations)
 };
 
 struct SummaryOptions {

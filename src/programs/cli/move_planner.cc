@@ -1,5 +1,7 @@
 #include "cli/move_planner.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <filesystem>
 
@@ -7,6 +9,8 @@
 #include "config/address.h"
 #include "config/files.h"
 #include "config/text.h"
+#include "server/process_filter.h"
+#include "server/process_lock.h"
 
 namespace minitx::cli {
 namespace {
@@ -19,6 +23,13 @@ std::vector<ClusterProcess> list_siblings(const ClusterConfig& config,
     return other.node_id != process.node_id || other.index == process.index;
   });
   return siblings;
+}
+
+std::string get_default_directory(const ClusterProcess& process, const std::string& new_address) {
+  const std::string prefix =
+      process.is_manager() ? "manager" : fmt::format("node-{}", *process.node_id);
+  return fmt::format("{}/{}-{}-{}", get_parent_directory(process.data_directory), prefix,
+                     process.index, split_address(new_address)->port);
 }
 
 }  // namespace
@@ -45,14 +56,26 @@ StatusOr<ReplicaConfig> MovePlanner::plan_move(const ClusterConfig& config,
   MINITX_ASSIGN_OR_RETURN(const Host host, choose_host(config, process));
   MINITX_ASSIGN_OR_RETURN(const std::string address, allocate_address(host.name));
   if (!data_directory.empty()) {
-    return ReplicaConfig{address, std::filesystem::absolute(data_directory), host.zone};
+    return ReplicaConfig{address, normalize_data_directory(data_directory), host.zone};
   }
-  const std::string prefix =
-      process.is_manager() ? "manager" : fmt::format("node-{}", *process.node_id);
-  return ReplicaConfig{address,
-                       fmt::format("{}/{}-{}-{}", get_parent_directory(process.data_directory),
-                                   prefix, process.index, split_address(address)->port),
-                       host.zone};
+  return ReplicaConfig{address, get_default_directory(process, address), host.zone};
+}
+
+std::vector<ClusterProcess> MovePlanner::list_unstarted_replicas(
+    const ClusterConfig& config) const {
+  std::vector<ClusterProcess> replicas = keep_local_processes(list_processes(config));
+  std::erase_if(replicas, [this](const ClusterProcess& process) {
+    return process.is_manager() ||
+           std::ranges::count(hosts_, get_address_host(process.address), &Host::name) == 0 ||
+           process.data_directory != get_default_directory(process, process.address) ||
+           access(get_lock_path(process).c_str(), F_OK) == 0;
+  });
+  return replicas;
+}
+
+std::string normalize_data_directory(const std::string& path) {
+  const std::filesystem::path absolute_path = make_absolute_path(path);
+  return absolute_path.has_filename() ? absolute_path : absolute_path.parent_path();
 }
 
 void record_move(ClusterProcess& process, const ReplicaConfig& destination) {

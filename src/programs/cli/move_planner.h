@@ -16,11 +16,16 @@ class MovePlanner {
   StatusOr<ReplicaConfig> plan_move(const ClusterConfig& config, const ClusterProcess& process,
                                     const AddressAllocator& allocate_address,
                                     const std::string& data_directory);
+  // Returns this machine's replicas that a move to one of the hosts has added, and never started.
+  std::vector<ClusterProcess> list_unstarted_replicas(const ClusterConfig& config) const;
 
  private:
   const std::vector<Host> hosts_;
   size_t next_host_index_ = 0;
 };
+
+// Returns an absolute path without a trailing slash, since a suffix gives that of the lock file.
+std::string normalize_data_directory(const std::string& path);
 
 // Prints the move, and applies it to `process`.
 void record_move(ClusterProcess& process, const ReplicaConfig& destination);

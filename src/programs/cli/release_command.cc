@@ -1,6 +1,7 @@
 // minitx release: gives the data directory of a stopped replica another address.
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/replica_move.h"
 #include "config/address.h"
 #include "config/cluster_file.h"
 #include "config/text.h"
@@ -27,6 +28,7 @@ Status run_release(ReleaseOptions options) {
           "--cluster is required, to verify that this host starts the replica on that directory"};
     }
     MINITX_ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.cluster_file));
+    MINITX_RETURN_IF_ERROR(check_not_proxy_port(config, address));
     MINITX_RETURN_IF_ERROR(check_source_directory(options.directory, config));
   }
   MINITX_RETURN_IF_ERROR(release_stopped_directory(options.directory, options.release));

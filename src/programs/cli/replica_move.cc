@@ -1,7 +1,6 @@
 #include "cli/replica_move.h"
 
 #include <algorithm>
-#include <filesystem>
 #include <thread>
 
 #include "config/address.h"
@@ -79,6 +78,14 @@ Status replace_replicas(MembershipEditor& editor, MovePlanner& planner,
   return editor.start_replicas(replicas, "");
 }
 
+Status check_not_proxy_port(const ClusterConfig& config, const std::string& address) {
+  MINITX_ASSIGN_OR_RETURN(const HostAndPort parts, split_address(address));
+  if (!config.settings.use_proxy || parts.port != get_proxy_port(config)) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "address={} has proxy_port={}; release the directory to another port", address,
+                    parts.port);
+}
+
 Status move_sole_replica(MembershipEditor& editor, MovePlanner& planner, ClusterProcess replica,
                          const std::string& data_directory) {
   MINITX_ASSIGN_OR_RETURN(const Host host, planner.choose_host(editor.get_config(), replica));
@@ -95,9 +102,10 @@ Status move_sole_replica(MembershipEditor& editor, MovePlanner& planner, Cluster
                       record.address, host.name);
   }
   if (record.address != replica.address) {
+    MINITX_RETURN_IF_ERROR(check_not_proxy_port(editor.get_config(), record.address));
     MINITX_RETURN_IF_ERROR(check_unused_address(record.address, editor.get_membership()));
   }
-  const ReplicaConfig destination{record.address, std::filesystem::absolute(data_directory),
+  const ReplicaConfig destination{record.address, normalize_data_directory(data_directory),
                                   host.zone};
   // Only the file has the other moves whose replicas have not started yet.
   MINITX_ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(editor.get_cluster_file()));

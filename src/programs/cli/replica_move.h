@@ -10,6 +10,8 @@ namespace minitx::cli {
 Status replace_replicas(MembershipEditor& editor, MovePlanner& planner,
                         std::vector<ClusterProcess> replicas, const std::string& data_directory);
 
+Status check_not_proxy_port(const ClusterConfig& config, const std::string& address);
+
 // Moves a node's only replica to `data_directory` on this machine, which must be released. That
 // needs no manager.
 Status move_sole_replica(MembershipEditor& editor, MovePlanner& planner, ClusterProcess replica,

@@ -11,6 +11,7 @@
 #include "config/text.h"
 #include "salvage/backup_sources.h"
 #include "salvage/local_directories.h"
+#include "salvage/node_export.h"
 #include "salvage/report.h"
 #include "salvage/step_files.h"
 #include "server/directory_ownership.h"
@@ -233,6 +234,7 @@ Status run_export_step(const SalvageOptions& options) {
                       status.message());
   }
   MINITX_RETURN_IF_ERROR(status);
+  MINITX_RETURN_IF_ERROR(save_catalog(make_catalog(plan), options.output_path));
   fmt::print("exported {} of {} to {}\n", list_local_nodes(plan, sources.processes).size(),
              format_count(plan.nodes.size(), "node"), escape_text(options.output_path));
   return {};
@@ -264,9 +266,12 @@ Status run_all_steps(const SalvageOptions& options) {
   MINITX_RETURN_IF_ERROR(parse_choices(options, sources));
   MINITX_ASSIGN_OR_RETURN(const SalvagePlan plan,
                           plan_and_export(options, sources, options.verifies_checkpoints));
-  // A closed standard output must not leave a backup without tombstones.
+  // Neither a crash nor a closed standard output may leave a backup without tombstones.
   const Status cutover_status =
       is_backup || options.is_dry_run ? Status() : cut_over(plan, options.cluster_file, sources);
+  if (!options.is_dry_run) {
+    MINITX_RETURN_IF_ERROR(save_catalog(make_catalog(plan), options.output_path));
+  }
   MINITX_RETURN_IF_ERROR(print_report(options, plan));
   MINITX_RETURN_IF_ERROR(cutover_status);
   if (options.is_dry_run || options.prints_json) return {};

@@ -262,6 +262,7 @@ bool FollowerLink::handle_message(const AppendReply& acknowledgment) {
   }
   session_.window.release_bytes(acknowledgment.synced_lsn);
   retained_lsn_ = acknowledgment.synced_lsn;
+  max_synced_lsn_ = std::max(max_synced_lsn_, acknowledgment.synced_lsn);
   read_next();
   if (!acknowledgment.is_voter) return true;
 
@@ -300,6 +301,7 @@ void FollowerLink::handle_receipt(const JournalReceipt& receipt) {
 
 void FollowerLink::apply_receipt() {
   progress_.synced_lsn = std::max(progress_.synced_lsn, session_.receipt->synced_lsn);
+  max_synced_lsn_ = std::max(max_synced_lsn_, progress_.synced_lsn);
   progress_.received_lsn = std::max(progress_.received_lsn, progress_.synced_lsn);
   progress_.submitted_lsn = std::max(progress_.submitted_lsn, progress_.synced_lsn);
   progress_.read_round = std::max(progress_.read_round, session_.receipt->read_round);
@@ -403,6 +405,7 @@ void FollowerLink::send_batch(ByteView batch) {
   const LogDigest previous_digest =
       context_.copy.get_digests().find_position(session_.sent_lsn).digest;
   session_.sent_lsn = get_batch_header(batch).get_last_lsn();
+  max_sent_lsn_ = std::max(max_sent_lsn_, session_.sent_lsn);
   session_.window.add_bytes(session_.sent_lsn, batch.size());
   send_append(AppendKind::kBatch, batch, previous_digest);
 }

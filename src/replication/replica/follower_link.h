@@ -78,6 +78,10 @@ class FollowerLink {
   bool is_read_stalled() const;
   // Returns the LSN after which the log is worth keeping for this follower.
   Lsn get_retained_lsn() const;
+  // See ReplicatedLog::may_follower_end_between.
+  bool may_end_between(Lsn first_lsn, Lsn last_lsn) const {
+    return first_lsn <= max_sent_lsn_ && max_synced_lsn_ < last_lsn;
+  }
 
   void handle_sealed_batch(ByteView batch);
   // Call once per heartbeat_interval. Sends few heartbeats to an idle follower whose proxies
@@ -172,6 +176,9 @@ class FollowerLink {
   SmoothedDuration round_trip_time_;
   uint32_t retry_count_ = 0;
   Lsn retained_lsn_;
+  // Of all connections. The follower may have any record of an earlier ballot.
+  Lsn max_sent_lsn_ = make_lsn(static_cast<Ballot>(context_.hello.sender_id), 0);
+  Lsn max_synced_lsn_ = 0;
   Duration extra_timeout_{};
   Timer announcement_timer_{context_.scheduler};  // Pending until the pass after an announcement.
   TimePoint extra_timeout_end_time_ = TimePoint::min();

@@ -82,6 +82,10 @@ class Primary final : public ReplicatedLog, private FollowerLink::Observer {
   Lsn get_replicated_lsn() const override { return links_.empty() ? last_lsn_ : replicated_lsn_; }
   Lsn get_submitted_lsn() const override { return submitted_lsn_; }
   Lsn get_persisted_lsn() const override { return copy_.get_persisted_lsn(); }
+  bool may_follower_end_between(Lsn first_lsn, Lsn last_lsn) const override {
+    return std::ranges::any_of(
+        links_, [=](const auto& link) { return link->may_end_between(first_lsn, last_lsn); });
+  }
   uint32_t find_digest(Lsn lsn) const override {
     return copy_.get_digests().find_position(lsn).digest;
   }

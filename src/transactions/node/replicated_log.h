@@ -55,6 +55,8 @@ class ReplicatedLog {
   virtual Lsn get_submitted_lsn() const { return get_replicated_lsn(); }
   // Synced on a majority.
   virtual Lsn get_persisted_lsn() const = 0;
+  // Returns whether a follower's disk may have the record `first_lsn` and lack `last_lsn`.
+  virtual bool may_follower_end_between(Lsn /*first_lsn*/, Lsn /*last_lsn*/) const { return false; }
   // Returns the running digest of the log at a recent record, or 0.
   virtual uint32_t find_digest(Lsn /*lsn*/) const { return 0; }
   // Returns when the oldest unpersisted immediate record was appended; now if there is none.

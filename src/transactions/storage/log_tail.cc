@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "storage/log_file_reader.h"
 #include "storage/log_frame.h"
 #include "storage/log_scan.h"
 
@@ -23,16 +24,15 @@ constexpr size_t kMaxKeptBufferBytes = size_t{256} << 10;
 
 StatusOr<Bytes> read_log_tail(Disk& disk, uint64_t log_id, const LogIndex& index) {
   if (!disk.has_file(kLogTailName)) return Bytes();
-  MINITX_ASSIGN_OR_RETURN(const auto file, disk.open_file(kLogTailName, OpenMode::kExisting));
-  const uint64_t size = std::min(round_up_to_block(file->get_size()), kMaxFileBytes);
-  AlignedBuffer contents;
-  if (size == 0 || !file->read_blocking(0, contents.reset(size)).ok()) return Bytes();
+  LogFileReader reader(kMaxFileBytes);
+  MINITX_RETURN_IF_ERROR(reader.open_file(disk, kLogTailName));
+  const ByteView contents = reader.read_from(0, kMaxFileBytes);
   // The first frame of a segment has, or has truncated, all records that were appended before it.
   const uint64_t min_sequence =
       index.get_segments().empty() ? 0 : index.get_segments().back().sequence;
   std::multimap<Lsn, ByteView> entries;  // By the LSN before the entry.
-  for (uint64_t offset = 0; offset < size; offset += kEntryAlignment) {
-    const ByteView input = contents.get_view().substr(offset);
+  for (uint64_t offset = 0; offset < contents.size(); offset += kEntryAlignment) {
+    const ByteView input = contents.substr(offset);
     const std::optional<FrameHeader> header = decode_frame_header(input, log_id, offset);
     if (!header || header->segment_sequence < min_sequence) continue;
     if (const StatusOr<ByteView> batches = decode_frame_batches(input, *header); batches.ok()) {

@@ -111,6 +111,22 @@ TEST_F(LogTailTest, FileWithAnUnreadableBlockIsReplaced) {
   submit_write();
 }
 
+TEST_F(LogTailTest, UnreadableBlockHidesNoEntryOfAnotherBlock) {
+  replica_.append_random_write(4 * kDiskBlockBytes);
+  for (int count = 0; count < 8; ++count) submit_write();
+  world_.run_for(1s);
+  // The log's write of this record is in flight, so only the tail file gets the next one.
+  submit_write();
+  const Lsn lsn = submit_write();
+  pause_and_lose_power();
+  const uint64_t size = replica_.disk.find_file(kLogTailName)->get_size();
+  ASSERT_GT(size, 2 * kDiskBlockBytes);
+  replica_.disk.set_unreadable_block(kLogTailName, round_up_to_block(size) - kDiskBlockBytes);
+  start_replica();
+  EXPECT_EQ(get_log().get_last_lsn(), lsn);
+  replica_.check_contents();
+}
+
 TEST_F(LogTailTest, StagedImportSubmitsNothing) {
   replica_.complete_checkpoint();
   std::vector<Bytes> pieces;

@@ -101,6 +101,12 @@ void OutcomeCollector::handle_progress(NodeId node_id, const Progress& message) 
     }
     progress = {votes.back().lsn, std::move(kept_lsns)};
   }
+  // Outcomes can wait for an absent follower of the peer, which must not make the log grow.
+  const auto is_released = [&](const PendingVote& vote) { return progress.is_resolved(vote.lsn); };
+  if (std::ranges::none_of(votes, is_released)) return;
+  std::erase_if(progress.unresolved_lsns, [&](Lsn lsn) {
+    return !std::ranges::binary_search(votes, lsn, {}, &PendingVote::lsn);
+  });
   context_.apply_record(PeerProgressRecord{node_id, std::move(progress)}, Urgency::kLazy);
 }
 

@@ -12,6 +12,8 @@ constexpr Duration kWatermarkLogDelay = 20ms;
 // Far above any normal sync, so that overload does not bring the watches back. A request that
 // conflicts with the commit watches its points sooner.
 constexpr Duration kNoticeTimeout = 500ms;
+// Bounds the outcomes that other nodes keep for an absent follower.
+constexpr size_t kMaxUnreplicatedCommitCount = 1024;
 constexpr Lsn kUnloggedLsn = ~Lsn{0};
 
 }  // namespace
@@ -55,7 +57,9 @@ void StateWriter::commit_request(Request& request, std::vector<VoteSummary> vote
                       ? context_.append_record(commit_record_, urgency)
                       : context_.append_record(record, urgency);
   context_.state.update_tables(lsn, record);
-  if (request.is_distributed()) closed_votes_.push_back({lsn, request.vote_lsn, request.get_id()});
+  if (request.is_distributed()) {
+    closed_votes_.push_back({lsn, request.vote_lsn, request.get_id(), /*is_committed=*/true});
+  }
   if (record.local_lsn > context_.get_persisted_lsn()) {
     unpersisted_writes_.add_writes(request.accesses, record.local_lsn);
   }
@@ -117,8 +121,17 @@ bool StateWriter::record_persisted_lsn(NodeId node_id, Lsn lsn) {
     return true;
   }
   unpersisted_writes_.drop_persisted_writes(lsn);
+  while (!unreplicated_commits_.empty() &&
+         !may_be_open_on_follower(unreplicated_commits_.front())) {
+    unreplicated_commits_.pop_front();
+  }
   while (!closed_votes_.empty() && closed_votes_.front().outcome_lsn <= lsn) {
-    revocation_lsns_.erase(closed_votes_.front().attempt_id);
+    const ClosedVote& vote = closed_votes_.front();
+    if (vote.is_committed && unreplicated_commits_.size() < kMaxUnreplicatedCommitCount &&
+        may_be_open_on_follower(vote)) {
+      unreplicated_commits_.push_back(vote);
+    }
+    revocation_lsns_.erase(vote.attempt_id);
     closed_votes_.pop_front();
   }
   return true;
@@ -201,7 +214,9 @@ Lsn StateWriter::find_revocation_lsn(const AttemptId& attempt_id) const {
   return found == revocation_lsns_.end() ? 0 : found->second;
 }
 
-Progress StateWriter::get_progress(const ProgressRequest& request) const {
+Progress StateWriter::get_progress(const ProgressRequest& request) {
+  std::erase_if(unreplicated_commits_,
+                [this](const ClosedVote& vote) { return !may_be_open_on_follower(vote); });
   Progress progress{.persisted_lsn = context_.get_persisted_lsn(),
                     .last_lsn = context_.log.get_last_lsn(),
                     .requester_lsn = request.requester_lsn};
@@ -210,6 +225,7 @@ Progress StateWriter::get_progress(const ProgressRequest& request) const {
   };
   for (const auto& [attempt_id, vote] : context_.state.get_open_votes()) add_vote(vote.lsn);
   for (const ClosedVote& vote : closed_votes_) add_vote(vote.vote_lsn);
+  for (const ClosedVote& vote : unreplicated_commits_) add_vote(vote.vote_lsn);
   std::sort(progress.unresolved_lsns.begin(), progress.unresolved_lsns.end());
   return progress;
 }

@@ -49,7 +49,7 @@ class StateWriter {
                               const DependencyVector& session_vector) const;
   // Returns the LSN of the attempt's revocation if that is unpersisted (S3), otherwise 0.
   Lsn find_revocation_lsn(const AttemptId& attempt_id) const;
-  Progress get_progress(const ProgressRequest& request) const;
+  Progress get_progress(const ProgressRequest& request);
 
   // Appends empty records up to `lsn`, which a client has made up and another node has accepted.
   // Does nothing unless the gap is at most kMaxUnconfirmedRecordCount.
@@ -61,8 +61,12 @@ class StateWriter {
     Lsn outcome_lsn;
     Lsn vote_lsn;
     AttemptId attempt_id;
+    bool is_committed = false;
   };
 
+  bool may_be_open_on_follower(const ClosedVote& vote) const {
+    return context_.log.may_follower_end_between(vote.vote_lsn, vote.outcome_lsn);
+  }
   void record_submitted_points(const DependencyVector& points);
   void schedule_watermark(NodeId node_id);
   void watch_unannounced_commits();
@@ -71,6 +75,9 @@ class StateWriter {
   NodeLinks& links_;
   UnpersistedWrites unpersisted_writes_;
   std::deque<ClosedVote> closed_votes_;
+  // The votes with a persisted commit record that a follower's disk may lack. A salvage from that
+  // disk needs the outcomes of the other participants.
+  std::deque<ClosedVote> unreplicated_commits_;
   absl::btree_map<AttemptId, Lsn> revocation_lsns_;
   // The other nodes whose latest persisted LSN is not logged.
   // By node id: the highest point that a commit of an early request has shown to be submitted.
