@@ -57,7 +57,7 @@ Independent model-run tests also reported these from reading the code. They are 
 - Any copy that restarts for ever might keep extending a graceful stop.
 - The checkpoints of several nodes on one disk might add their write windows up.
 - After a restore of etcd, `resume --without HOST` failed and advised the same command, in two runs.
-- A sole replica at its descriptor limit counts as available while new clients time out, and `enlarge` was refused beside one in 2 of 45 runs.
+- `enlarge` was refused beside a sole replica at its descriptor limit in 2 of 45 runs.
 - Two backups with a `--max-rate` below the write rate had not ended 105 s after some faults, once.
 - A withheld result restarts its timeout, so a call might take twice as long.
 - A storm of TLS handshakes might delay a log write beyond 200 ms, and the undo of maximize items looks quadratic.

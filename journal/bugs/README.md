@@ -189,6 +189,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [TW1](TW1.md) | a slow read of the log ended a stop before its verification |
 | [OV1](OV1.md) | a failing export of a second plan made a finished backup unrestorable |
 | [OV2, salvage](OV2-salvage.md) | a replica's former disk proved a node complete |
+| [OV3](OV3.md) | `status --check` passed while a replica refused every client at a lowered descriptor limit |
 | [TOOLS1](TOOLS1.md) | six faults of the operator's tools |
 | [TAIL9](TAIL9.md) | one unreadable block hid the whole tail file |
 | [TW2](TW2.md) | a proxy that stops before its followers leaves its journals |

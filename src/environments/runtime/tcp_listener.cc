@@ -105,8 +105,12 @@ Status TcpListener::check_capacity(int extra_count) {
   if (highest_descriptor_ >= first_reserved_descriptor_) {
     identified_count += count_open_descriptors(lowest_free.get() + 1, highest_descriptor_);
   }
-  if (lowest_free.is_open() && identified_count + extra_count <= first_reserved_descriptor_)
+  // The limit may have been lowered since the start, and an accepted client needs a free
+  // descriptor.
+  if (lowest_free.is_open() && identified_count + extra_count <= first_reserved_descriptor_ &&
+      (extra_count == 0 || open_lowest_descriptor().is_open())) {
     return {};
+  }
   return make_error(
       StatusCode::kResourceExhausted,
       "the server refuses new clients at its descriptor limit: pid={} limit={}; raise "
