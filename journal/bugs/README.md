@@ -676,7 +676,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [MZ11](MZ11.md) | an expired mount gives old bytes through mappings and `sendfile` (*open*) |
 | [KW1, KW2, KW6](KW1-KW2-KW6.md) | after a failed `stat`, SQLite skipped a journal in a second thread, or removed it |
 | [MW4](MW4.md) | SQLite tore a transaction whose journals are on two mounts (*open* for hidden callers and dead mounts) |
-| [MV1, MV2](MV1-MV2.md) | the search for SQLite's journals stalled the mount, and missed two cases |
+| [MV1, MV2, MV8](MV1-MV2.md) | the search for SQLite's journals stalled the mount, and missed two cases |
 | [WX1](WX1.md) | beside clients, `fs check` called a damaged file system consistent |
 | [FV5](FV5.md) | after a publication, `sendfile` on a mount copied the external file as an empty one |
 | [FV6](FV6.md) | a client's own pending writes blocked its heartbeats |

@@ -173,6 +173,29 @@ def test_a_journal_below_the_mount_point_counts_as_one_of_another_file_system(cl
         assert reader.stdout.readline() == "True\n"
 
 
+def test_a_journal_counts_after_the_exit_of_the_main_thread(cluster, root, tmp_path):
+    script = """
+        import ctypes, os, sys, threading
+
+        def check_path():
+            input("started\\n")
+            print(os.path.exists(sys.argv[2]))
+
+        journal = open(sys.argv[1], "w")
+        threading.Thread(target=check_path).start()
+        ctypes.CDLL(None).pthread_exit(None)
+    """
+    directory = make_directory_on_node(root / "directory", 1)
+    (directory / "file").touch()
+    with start_script(script, tmp_path / "database-journal", directory / "file") as reader:
+        assert reader.stdout.readline() == "started\n"
+        with pause_process(cluster.get_primary(1)["pid"]):
+            print(file=reader.stdin, flush=True)
+            for _ in range(2):
+                assert_io_error(os.stat, directory / "absent")
+        assert reader.stdout.readline() == "True\n"
+
+
 def test_a_lost_lock_of_another_process_destroys_no_journal(cluster, root, tmp_path):
     paused = tmp_path / "paused"
     (root / "lock").touch()

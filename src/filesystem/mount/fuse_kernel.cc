@@ -113,10 +113,10 @@ std::optional<uint64_t> FuseKernel::find_capabilities(ThreadId thread_id) const 
   return mount::find_capabilities(thread_id);
 }
 
-Task<JournalUse> FuseKernel::find_journal_use(uint32_t process_id) {
+Task<JournalUse> FuseKernel::find_journal_use(ThreadId thread_id) {
   JournalUse use = JournalUse::kNone;
   const Job job = [&](JobState&) {
-    use = mount::find_journal_use(process_id, location_.device_number);
+    use = mount::find_journal_use(thread_id, location_.device_number);
     return true;
   };
   co_await run_job(job, std::nullopt);

@@ -44,7 +44,7 @@ class FuseKernel final : public Kernel {
   std::optional<uint32_t> find_process_id(ThreadId thread_id) const override;
   std::optional<bool> find_fatal_signal(ThreadId thread_id) const override;
   std::optional<uint64_t> find_capabilities(ThreadId thread_id) const override;
-  Task<JournalUse> find_journal_use(uint32_t process_id) override;
+  Task<JournalUse> find_journal_use(ThreadId thread_id) override;
   void expire_attributes(FuseNodeId node_id) override;
   Task<> invalidate_pages(NodeLocation location) override;
   Task<> raise_size(NodeLocation location, uint64_t size) override;

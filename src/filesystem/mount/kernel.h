@@ -133,7 +133,7 @@ class Kernel {
   virtual std::optional<uint32_t> find_process_id(ThreadId thread_id) const = 0;
   virtual std::optional<bool> find_fatal_signal(ThreadId thread_id) const = 0;
   virtual std::optional<uint64_t> find_capabilities(ThreadId thread_id) const = 0;
-  virtual Task<JournalUse> find_journal_use(uint32_t process_id) = 0;
+  virtual Task<JournalUse> find_journal_use(ThreadId thread_id) = 0;
 
   // Ends the timeout of the node's cached attributes.
   virtual void expire_attributes(FuseNodeId node_id) = 0;

@@ -113,7 +113,7 @@ Task<bool> LockService::has_unprotected_journal(Caller caller, Clock::Time min_s
   const fs::KeyedMutex::Guard guard = co_await journal_scan_mutex_.acquire(*process_id);
   if (scan.start_time < min_scan_time) {
     scan.start_time = context_.clock.get_time();
-    scan.use = co_await context_.kernel.find_journal_use(*process_id);
+    scan.use = co_await context_.kernel.find_journal_use(caller.thread_id);
   }
   const JournalUse use = scan.use;
   if (--scan.waiter_count == 0) journal_scans_.erase(*process_id);

@@ -70,9 +70,9 @@ bool is_sqlite_journal(std::string_view path) {
 }
 
 // Unlike stat, this waits for no file system.
-bool is_on_device(uint32_t process_id, const std::string& descriptor, dev_t device_number) {
-  const std::string fields = read_proc_file(fmt::format("{}/fdinfo/{}", process_id, descriptor));
-  const std::string mounts = "\n" + read_proc_file(fmt::format("{}/mountinfo", process_id));
+bool is_on_device(ThreadId thread_id, const std::string& descriptor, dev_t device_number) {
+  const std::string fields = read_proc_file(fmt::format("{}/fdinfo/{}", thread_id, descriptor));
+  const std::string mounts = "\n" + read_proc_file(fmt::format("{}/mountinfo", thread_id));
   const size_t offset = mounts.find(fmt::format("\n{} ", find_field(fields, "mnt_id")));
   if (offset == std::string::npos) return false;
   // A line starts with the ids of the mount and of its parent, and the device.
@@ -113,15 +113,15 @@ std::optional<uint64_t> find_capabilities(ThreadId thread_id) {
   return mask != 0 && read_proc_file(fmt::format("{}/uid_map", thread_id)) == own_id_map ? mask : 0;
 }
 
-JournalUse find_journal_use(uint32_t process_id, dev_t device_number) {
+JournalUse find_journal_use(ThreadId thread_id, dev_t device_number) {
   JournalUse use = JournalUse::kNone;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process_id), error);
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error);
        !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     std::error_code link_error;
     if (!is_sqlite_journal(std::filesystem::read_symlink(entry->path(), link_error).native()))
       continue;
-    if (!is_on_device(process_id, entry->path().filename(), device_number))
+    if (!is_on_device(thread_id, entry->path().filename(), device_number))
       return JournalUse::kOtherFileSystem;
     use = JournalUse::kOnlyThisMount;
   }

@@ -18,8 +18,8 @@ std::optional<bool> find_fatal_signal(ThreadId thread_id);
 // Returns the mask of the effective capabilities, which is 0 for a thread in another user
 // namespace.
 std::optional<uint64_t> find_capabilities(ThreadId thread_id);
-// Reads all descriptors of the process, which takes about 10 us each. Returns JournalUse::kNone if
+// Reads all descriptors of the thread, which takes about 10 us each. Returns JournalUse::kNone if
 // the mount may not trace it. `device_number` is this mount's.
-JournalUse find_journal_use(uint32_t process_id, dev_t device_number);
+JournalUse find_journal_use(ThreadId thread_id, dev_t device_number);
 
 }  // namespace minitx::mount

@@ -42,7 +42,7 @@ class FakeKernel final : public Kernel {
   std::optional<uint64_t> find_capabilities(ThreadId /*thread_id*/) const override {
     return capabilities;
   }
-  Task<JournalUse> find_journal_use(uint32_t /*process_id*/) override {
+  Task<JournalUse> find_journal_use(ThreadId /*thread_id*/) override {
     ++journal_scan_count;
     if (journal_scan_delay > Duration::zero())
       co_await server->context.clock.sleep_for(journal_scan_delay);
