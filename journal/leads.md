@@ -100,3 +100,5 @@ The simulator's `disk_loss` profile missed its limit of 10 s in 3 of 15,000 seed
 - The trusted mark of a voter that is cut off lasts up to 7.5 s, which a faster move of the managers might exploit.
 - `status` might advise naming a replica that is only down under `--disks-destroyed`.
 - A mount that is cut off only from the node of its record might serve old bytes for 1 s after its expiry. Two attempts showed none.
+
+In 1 of about 100,000 seeds of all profiles, two healthy nodes repeated their failbacks for 20 s, and the preferred replica lost each election. Each new primary restarted the expiry of a dead client, so a kept outcome was not dropped in time. The cause is not diagnosed.

@@ -1,4 +1,4 @@
-"""Runs the Spin models of succession, submission and the clients' poll, also without each rule."""
+"""Runs the small Spin models of docs/testing.md, complete and with each rule removed."""
 
 import pytest
 
@@ -8,6 +8,7 @@ from verification.spin import check_model
 @pytest.mark.parametrize("model_name, macros", [
     ("succession.pml", ""),
     ("succession.pml", "UNMOVED"),
+    ("former_directory.pml", ""),
     ("submission.pml", ""),
     ("client_poll.pml", ""),
 ])
@@ -25,6 +26,11 @@ def test_every_reachable_state_is_safe(model_name, macros):
     ("succession.pml", "NO_SESSION_BOUND_MARKS"),
     ("succession.pml", "NO_STORED_HOSTS"),
     ("succession.pml", "UNMOVED NO_TRUSTED_VOTERS"),
+    ("former_directory.pml", "NO_QUORUM_FOR_CONFIRMATION"),
+    ("former_directory.pml", "NO_SERVED_GENERATION"),
+    ("former_directory.pml", "NO_SERVING_NODE"),
+    ("former_directory.pml", "NO_SYNCED_GENERATION"),
+    ("former_directory.pml", "NO_VOTE_BEFORE_SUPERSESSION"),
     ("submission.pml", "NO_AGED_POINTS"),
     ("submission.pml", "NO_FOLLOWER_SUBMISSION"),
     ("submission.pml", "NO_INHERITED_AGE"),

@@ -82,11 +82,13 @@ struct Report {
   uint64_t process_id = 0;
   // A restart could lose the promise of status.ballot.
   bool has_unsynced_promise = false;
+  // directory_generations.own is on the disk.
+  bool is_own_generation_synced = false;
   MINITX_FIELDS(status, awaits_failure_entry, end_lsn, term_id, terms, requests_hand_over,
                 reaches_follower_majority, last_position, persisted_position, checked_positions,
                 conflict_lsn, watermark_lsn, answering_manager_count, exclusion, lacks_image,
                 awaits_confirmation, round, generation, generations, directory_generations,
-                process_id, has_unsynced_promise)
+                process_id, has_unsynced_promise, is_own_generation_synced)
 };
 
 // The node's highest stored ballot. It fences every lower one. Also the manager's heartbeat.
@@ -107,8 +109,9 @@ struct CurrentBallot {
   std::vector<Generation> generations;  // By replica index.
   // Half of the replicas, besides the receiver, have synced `generation.directory`.
   bool may_advance_generation = false;
+  std::vector<uint64_t> served_generations;  // See DirectoryGenerations::served.
   MINITX_FIELDS(ballot, is_confirmed, diverges_from_majority, persisted_positions, stored_exclusion,
-                round, generation, generations, may_advance_generation)
+                round, generation, generations, may_advance_generation, served_generations)
 };
 
 // A later process has the receiver's address. The receiver continues as if it had restarted, and is

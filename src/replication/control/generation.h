@@ -32,10 +32,13 @@ struct DirectoryGenerations {
   uint64_t own = 0;
   // By replica index: the highest known. Missing elements are 0.
   std::vector<uint64_t> highest;
+  // By replica index: the highest known of a new directory that has been a voter while the node
+  // served. Each earlier directory at that index may lack records that the replica has synced.
+  std::vector<uint64_t> served;
 
   uint64_t get_highest(size_t index) const { return index < highest.size() ? highest[index] : 0; }
   bool operator==(const DirectoryGenerations&) const = default;
-  MINITX_FIELDS(own, highest)
+  MINITX_FIELDS(served, own, highest)
 };
 
 // A number of a Generation is a count, followed by bits that tell its issuers apart.
@@ -71,6 +74,19 @@ inline bool merge_generations(std::span<const Generation> other, std::vector<Gen
   bool has_changed = false;
   for (size_t index = 0; index < std::min(other.size(), kMaxReplicaCount); ++index) {
     has_changed |= raise_generation(index, other[index], known);
+  }
+  return has_changed;
+}
+
+// Raises the elements of `known`, a DirectoryGenerations::served. Returns whether it has changed.
+inline bool merge_served_generations(std::span<const uint64_t> other,
+                                     std::vector<uint64_t>& known) {
+  bool has_changed = false;
+  for (size_t index = 0; index < std::min(other.size(), kMaxReplicaCount); ++index) {
+    if (other[index] <= (index < known.size() ? known[index] : 0)) continue;
+    known.resize(std::max(known.size(), index + 1));
+    known[index] = other[index];
+    has_changed = true;
   }
   return has_changed;
 }

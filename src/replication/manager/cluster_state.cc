@@ -16,6 +16,7 @@ constexpr char kBallotsKey[] = "ballots";
 constexpr char kCopiesKey[] = "copies";
 constexpr char kExclusionsKey[] = "exclusions";
 constexpr char kGenerationsKey[] = "generations";
+constexpr char kServedKey[] = "served";
 constexpr char kDroppedKey[] = "dropped";
 constexpr char kProofKeysKey[] = "proof_keys";
 constexpr char kRevertedKey[] = "reverted";
@@ -191,6 +192,7 @@ std::vector<StateValues> encode_change(ClusterId cluster_id, const ClusterState&
   append_column(kExclusionsKey, &BallotRecord::exclusion);
   append_column(kUnrevertedKey, &BallotRecord::is_exclusion_unreverted);
   append_column(kGenerationsKey, &BallotRecord::generations);
+  append_column(kServedKey, &BallotRecord::served_generations);
   append_column(kDroppedKey, &BallotRecord::dropped_replacements);
   if (old_state.acknowledged_membership_version != new_state.acknowledged_membership_version) {
     values.emplace_back(kAcknowledgedKey, encode(new_state.acknowledged_membership_version));
@@ -272,6 +274,8 @@ StatusOr<ClusterState> decode_state(ClusterId cluster_id, const StateValues& val
   MINITX_RETURN_IF_ERROR(decode_column(values, kGenerationsKey, &BallotRecord::generations, state));
   MINITX_RETURN_IF_ERROR(
       decode_column(values, kDroppedKey, &BallotRecord::dropped_replacements, state));
+  MINITX_RETURN_IF_ERROR(
+      decode_column(values, kServedKey, &BallotRecord::served_generations, state));
   std::vector<FailureEntry> entries;
   MINITX_RETURN_IF_ERROR(decode_chunks(kFailures, values, header.failure_epoch, entries));
   MINITX_RETURN_IF_ERROR(load_failure_log(entries, state.failure_log));

@@ -7,6 +7,7 @@
 //   exclusions    an Exclusion per node
 //   unreverted    the is_exclusion_unreverted of each node
 //   generations   the generations of each node
+//   served        the served_generations of each node
 //   dropped       a DroppedReplacements per node
 //   nodes/<n>     the NodeConfig of 64 nodes
 //   replacements  Membership::replacements, once there are any
@@ -79,6 +80,7 @@ struct BallotRecord {
   // By replica index: the highest Generation issued. Missing elements are 0.
   std::vector<Generation> generations;
   DroppedReplacements dropped_replacements;
+  std::vector<uint64_t> served_generations;  // See DirectoryGenerations::served.
   bool operator==(const BallotRecord&) const = default;
   MINITX_FIELDS(ballot, persisted_lsn)
 };

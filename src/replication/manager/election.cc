@@ -67,7 +67,8 @@ CopyState classify_copy(const RecoveryEvidence& evidence, const ReplicaEvidence&
   if (status.role == ReplicaRole::kDown) return CopyState::kAbsent;
   if (is_history_in_doubt(*replica.report, reports)) return CopyState::kDiverged;
   if (!status.is_intact) return CopyState::kEmpty;
-  if (replica.report->conflict_lsn != 0) return CopyState::kReverted;
+  if (replica.report->conflict_lsn != 0 || replica.has_former_directory)
+    return CopyState::kReverted;
   // A voter keeps its old copy during an import. Otherwise only a revert of its memory takes it
   // below its watermark.
   if (is_voter(status) && status.last_lsn == 0) return CopyState::kIntact;

@@ -141,6 +141,7 @@ void NodeSupervisor::handle_report(size_t index, const Report& report) {
     send_ballot(index);
   }
   record_lsns(index, old_status);
+  record_served_generations(index);
   record_reverted_host(index);
   if ((is_voter(report.status) && !is_voter(old_status)) ||
       (report.status.is_serving && !old_status.is_serving)) {
@@ -226,7 +227,8 @@ void NodeSupervisor::send_ballot(size_t index) {
       get_stored_exclusion(), host_.get_round(), receiver.generation,
       keeper_.get_stored_state().ballots[node_id_].generations,
       replicas_.size() > 1 && is_predecessor_fenced(index, /*round=*/0, /*membership_version=*/0,
-                                                    receiver.generation.directory)});
+                                                    receiver.generation.directory),
+      keeper_.get_state().ballots[node_id_].served_generations});
 }
 
 void NodeSupervisor::handle_stored_ballot() {

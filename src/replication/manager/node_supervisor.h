@@ -144,6 +144,8 @@ class NodeSupervisor {
     // This process was a voter while every node served, so no revert has taken a later move from
     // it.
     bool is_trusted_voter = false;
+    // It has registered with another directory than the latest, after the node's first start.
+    bool has_new_directory = false;
 
     bool awaits_confirmation() const { return report.awaits_confirmation && !is_confirmed; }
     bool awaits_generation() const { return channel != nullptr && generation.process == 0; }
@@ -203,6 +205,10 @@ class NodeSupervisor {
   bool may_confirm_replica(size_t index, uint64_t round) const;
   bool are_managers_current(size_t index, uint64_t round) const;
   bool is_copy_reverted(size_t index) const;
+  // See ReplicaEvidence.
+  bool has_former_directory(size_t index) const;
+  // Updates BallotRecord::served_generations after a report of the replica.
+  void record_served_generations(size_t index);
   // Updates ClusterState::reverted_hosts.
   void record_reverted_host(size_t index);
   // Returns the version of the membership that fences the replica's former addresses, or 0.

@@ -51,6 +51,11 @@ void NodeSupervisor::update_confirmations() {
 
 bool NodeSupervisor::may_confirm_replica(size_t index, uint64_t round) const {
   if (!are_managers_current(index, round)) return false;
+  // The confirmation gives the directory the latest generation, so it must catch up next.
+  if (has_former_directory(index) && !replicas_[index].has_voted &&
+      !has_election_quorum(collect_evidence([](const ReplicaView&) { return true; }))) {
+    return false;
+  }
   // A replica with a record and the latest directory has been confirmed before. Any other may have
   // a predecessor that still runs, at a former address or at the same one.
   const ReplicaView& replica = replicas_[index];
@@ -126,10 +131,40 @@ bool NodeSupervisor::record_probe_answer(size_t index, uint64_t probe_id) {
   return intersects_every_majority(voter_count, replicas_.size());
 }
 
+bool NodeSupervisor::has_former_directory(size_t index) const {
+  const Report& report = replicas_[index].report;
+  const std::vector<uint64_t>& served = keeper_.get_state().ballots[node_id_].served_generations;
+  return report.status.last_lsn != 0 && !is_voter(report.status) && index < served.size() &&
+         report.directory_generations.own < served[index];
+}
+
+// A generation alone proves nothing: a start without the disk gets one too, and the real directory
+// must count again afterwards.
+void NodeSupervisor::record_served_generations(size_t index) {
+  ReplicaView& replica = replicas_[index];
+  const ClusterState& state = keeper_.get_state();
+  // A sole replica has no other copy to catch up from, even if it has lost only its generation.
+  if (replicas_.size() == 1) return;
+  replica.has_new_directory |= replica.get_new_directory_generation() != 0 &&
+                               state.failure_log.find_latest_entry(node_id_) != nullptr;
+  const DirectoryGenerations& reported = replica.report.directory_generations;
+  std::vector<uint64_t> served = state.ballots[node_id_].served_generations;
+  bool has_changed = merge_served_generations(reported.served, served);
+  if (replica.has_new_directory && replica.report.is_own_generation_synced &&
+      is_voter(replica.report.status) && is_serving()) {
+    std::vector<uint64_t> own(index + 1);
+    own[index] = reported.own;
+    has_changed |= merge_served_generations(own, served);
+  }
+  if (!has_changed) return;
+  keeper_.modify_state().ballots[node_id_].served_generations = std::move(served);
+  send_ballots();
+}
+
 bool NodeSupervisor::is_copy_reverted(size_t index) const {
   const Report& report = replicas_[index].report;
   return report.status.last_lsn != 0 &&
-         (report.conflict_lsn != 0 ||
+         (report.conflict_lsn != 0 || has_former_directory(index) ||
           report.status.last_lsn < detector_.get_watermark(node_id_, index));
 }
 

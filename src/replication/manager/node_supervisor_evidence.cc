@@ -144,6 +144,8 @@ RecoveryEvidence NodeSupervisor::collect_evidence(
                                  is_present(replica) ? &replica.report : &kAbsentReport,
                                  detector_.get_watermark(node_id_, index), failure_counts_[index]});
     evidence.replicas.back().new_directory_generation = replica.get_new_directory_generation();
+    evidence.replicas.back().has_former_directory =
+        is_present(replica) && has_former_directory(index);
   }
   if (const FailureEntry* entry = keeper_.get_state().failure_log.find_latest_entry(node_id_)) {
     const BallotRecord& record = keeper_.get_state().ballots[node_id_];

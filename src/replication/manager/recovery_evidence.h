@@ -27,6 +27,8 @@ struct ReplicaEvidence {
   // Until then, a process on another directory may be a voter at this address. UINT64_MAX if
   // the generation is not issued yet.
   uint64_t new_directory_generation = 0;
+  // A later directory has served at this index, and this one has not caught up since.
+  bool has_former_directory = false;
 };
 
 // What a replica of another node can testify.

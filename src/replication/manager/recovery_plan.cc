@@ -25,6 +25,9 @@ std::string describe_condition(const ReplicaEvidence& replica, CopyState copy) {
   if (const Lsn lsn = replica.report->conflict_lsn; lsn != 0) {
     return fmt::format("lacks records that another process has seen (conflict_lsn={:#x})", lsn);
   }
+  if (replica.has_former_directory) {
+    return "has a former directory, whose successor has served";
+  }
   if (copy == CopyState::kReverted) {
     return fmt::format("lacks records that it has synced (last_lsn={:#x} watermark_lsn={:#x})",
                        status.last_lsn, replica.watermark_lsn);

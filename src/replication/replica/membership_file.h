@@ -42,6 +42,11 @@ class MembershipFile final : private FailureOnlyStorageHandler {
   StatusOr<MembershipRecord> load_record();
   // The result of read_backup_id. Valid after load_record.
   uint64_t get_backup_id() const { return backup_id_; }
+  // The latest DirectoryGenerations::served, which the next store_membership must get.
+  const std::vector<uint64_t>& get_served_generations() const { return served_generations_; }
+  void raise_served_generations(std::span<const uint64_t> generations) {
+    merge_served_generations(generations, served_generations_);
+  }
   // Stores the address, `membership` and `generations`, unless the file has them. Runs `on_synced`
   // once they are durable, possibly inside this call, or never if the process lacks a descriptor.
   // Precondition: the directory holds no foreign files, because they are renamed before an erasure.
@@ -66,6 +71,7 @@ class MembershipFile final : private FailureOnlyStorageHandler {
   // Empty until the file has address_ and the path of the directory.
   std::optional<uint64_t> stored_version_;
   DirectoryGenerations stored_generations_;
+  std::vector<uint64_t> served_generations_;
   uint64_t backup_id_ = 0;
 };
 

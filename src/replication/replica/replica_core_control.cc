@@ -96,6 +96,7 @@ bool ReplicaCore::handle_message(const CurrentBallot& current) {
     }
   }
   update_own_generation(current);
+  membership_file_.raise_served_generations(current.served_generations);
   const bool has_new_generation = merge_generations(current.generations, generations_);
   if (has_new_generation && copy_.has_foreign_files()) manager_.schedule_report();
   if (get_directory_generations() != synced_generations_) store_membership();
@@ -363,6 +364,7 @@ Report ReplicaCore::create_report() {
   report.has_unsynced_promise = copy_.has_unsynced_promise();
   report.directory_generations = get_directory_generations();
   report.directory_generations.own = own_directory_generation_;
+  report.is_own_generation_synced = synced_generations_.own == own_directory_generation_;
   // A directory with foreign files stores nothing, and its next process needs a new generation.
   if (!copy_.has_foreign_files())
     report.directory_generations.highest = synced_generations_.highest;

@@ -34,6 +34,7 @@ void ReplicaCore::store_membership(Task on_synced) {
 
 void ReplicaCore::restore_generations(const DirectoryGenerations& stored) {
   synced_generations_ = stored;
+  membership_file_.raise_served_generations(stored.served);
   for (const uint64_t directory : stored.highest) generations_.push_back({.directory = directory});
   adopt_own_generation(stored.own);
 }
@@ -70,6 +71,7 @@ DirectoryGenerations ReplicaCore::get_directory_generations() const {
   DirectoryGenerations result{.own =
                                   std::max(own_directory_generation_, next_directory_generation_)};
   for (const Generation& generation : generations_) result.highest.push_back(generation.directory);
+  result.served = membership_file_.get_served_generations();
   return result;
 }
 

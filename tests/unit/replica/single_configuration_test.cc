@@ -456,6 +456,49 @@ TEST_F(RevertedHostTest, ProofWaitsForTheLastRegistration) {
   EXPECT_FALSE(becomes_voter(get_replica(1)));
 }
 
+// The parameter is whether the manager loses its state. Otherwise it misses the last update.
+class FormerDirectoryTest : public SingleConfigurationTest,
+                            public testing::WithParamInterface<bool> {};
+
+TEST_P(FormerDirectoryTest, FormerDirectoryCountsTowardNoQuorum) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(3s);
+  const SimulatedDisk::Snapshot former_disk = get_replica(2).disk.take_snapshot();
+  restart_on_snapshot(get_replica(2), {});
+  ASSERT_TRUE(becomes_voter(get_replica(2)));
+  world_.run_for(2s);
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) machine->kill();
+  increment_counter();
+
+  Snapshots disks = crash_cluster();
+  if (GetParam()) disks[0] = {};
+  const SimulatedDisk::Snapshot current_disk = std::exchange(disks[3], former_disk);
+  disks[1] = {};
+  start_on_snapshots(disks);
+  expect_refusal();
+  restart_on_snapshot(get_replica(2), current_disk);
+  EXPECT_EQ(read_counter(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FormerDirectoryTest, testing::Bool());
+
+TEST_F(SingleConfigurationTest, FormerDirectoryCatchesUpAndCountsAgain) {
+  start_cluster(3);
+  increment_counter();
+  wait_until_synced(2);
+  const SimulatedDisk::Snapshot former_disk = get_replica(2).disk.take_snapshot();
+  for (const SimulatedDisk::Snapshot& disk : {SimulatedDisk::Snapshot(), former_disk}) {
+    restart_on_snapshot(get_replica(2), disk);
+    ASSERT_TRUE(becomes_voter(get_replica(2)));
+    world_.run_for(2s);
+  }
+  Snapshots disks = crash_cluster();
+  disks[1] = {};
+  start_on_snapshots(disks);
+  EXPECT_EQ(read_counter(), 1);
+}
+
 TEST_F(SingleConfigurationTest, RevertedHostIsForgottenAsSoonAsEveryNodeServes) {
   start_cluster(3, 2);
   const SimulatedDisk::Snapshot old_disk = get_replica(1, 1).disk.take_snapshot();
