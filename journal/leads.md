@@ -29,7 +29,8 @@ Suspected bugs, and whether a test reproduced them.
 | A damaged `log.confirmation` beside a recycled segment makes a replica refuse an intact log. | Reproduced | [SW5](bugs/SW5.md) |
 | The `cluster.toml.lock` of a killed editor blocks the other members of a group. | Reproduced | [SW6](bugs/SW6.md) |
 | An unreadable block of `log.tail` undoes early results. | Reproduced | [TAIL9](bugs/TAIL9.md) |
-| An export replaces a node that a concurrent one has just finished. | Fixed, by reading | [OV1](bugs/OV1.md) |
+| An export replaces a node that a concurrent one has just finished. | Reproduced. The fix has no test. | [OV1](bugs/OV1.md) |
+| A chunk repair across an `enlarge` fails, and `config --update` reverts a move. | Reproduced | [TOOLS2](bugs/TOOLS2.md) |
 | `down` hides a failed stop. | Reproduced | [UW2](bugs/UW2.md) |
 | A hung read during the verification of a stop blocks its timeout. | Harmless, by reading | [UW2](bugs/UW2.md) |
 | The rename of a journal's link races with a copy of a running follower's directory. | Harmless, by reading | The copy can lack the link, and then counts as damaged; `test_damaged_journal_is_reported_and_loses_nothing` has that state. With two names, a start takes the later. |
@@ -73,9 +74,7 @@ Independent model-run tests also reported these from reading the code. They are 
 - An election might wait for a stalled disk's sync of a generation although another candidate needs none. One of 12 trials still ended in the wait of [RZ1](bugs/RZ1.md).
 - `sendfile` beside truncations and `fallocate` stalls the file's calls for 2 s.
 - Any `ulimit -v` caps `max_buffer_bytes`, which might void the workarounds of PASS3 and PX7.
-- A salvage's chunk repair might fail for ever if two replicas have the same last chunk damaged, and their checkpoints straddle an `enlarge`.
 - A restarted sole replica might exit if `extents` is removed while it loads, although its descriptor could still read everything.
-- `config --update` might revert the move of a sole replica that was made with `--no-start`.
 - A restarted follower that has written no frame might store a new persisted LSN only after 5 s, in place of 200 ms.
 - `announce_change` might miss a hold that is outside its inode's group and is replaced twice.
 - `are_valid_entries` might call an extent on a node that the client does not know yet damaged.

@@ -190,8 +190,9 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [OV1](OV1.md) | a failing export of a second plan made a finished backup unrestorable |
 | [OV2, salvage](OV2-salvage.md) | a replica's former disk proved a node complete |
 | [OV3](OV3.md) | `status --check` passed while a replica refused every client at a lowered descriptor limit |
-| [TOOLS1](TOOLS1.md) | six faults of the operator's tools |
-| [TAIL9](TAIL9.md) | one unreadable block hid the whole tail file |
+| [TOOLS1](TOOLS1.md) | six faults of the operator's tools (one *open*) |
+| [TOOLS2](TOOLS2.md) | a chunk repair across an `enlarge` fails, and `config --update` reverts a move (*open*) |
+| [TAIL9](TAIL9.md) | one unreadable block hid the whole tail file (partly fixed) |
 | [TW2](TW2.md) | a proxy that stops before its followers leaves its journals |
 | [TW3](TW3.md) | a sole replica on a full disk exited without verifying its files |
 | [TW4](TW4.md) | a killed export left a partial node that counted as finished |

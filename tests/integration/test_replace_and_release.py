@@ -4,6 +4,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
+from known_bugs import expect_known_bug
 from local_cluster import wait_until
 from loopback_hosts import reserve_hosts, start_on_hosts
 
@@ -18,8 +19,9 @@ def test_repeated_replace_starts_the_replicas_that_have_moved(allocate_cluster, 
     for node_id in range(moved_count):
         cluster.run("replace", "--host", hosts[2], "--node", node_id, "--with", new_host,
                     "--no-start")
-    cluster.run("replace", "--host", hosts[2], "--with", new_host)
-    assert not any(cluster.get_replicas(node_id, "down") for node_id in range(2))
+    cluster.run("replace", "--host", hosts[2], "--with", new_host, check=moved_count == 1)
+    with expect_known_bug("TOOLS1"):
+        assert not any(cluster.get_replicas(node_id, "down") for node_id in range(2))
 
 
 def test_data_directory_of_replace_may_end_with_a_slash(start_cluster):

@@ -1,7 +1,5 @@
 #include "cli/move_planner.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <filesystem>
 
@@ -9,8 +7,6 @@
 #include "config/address.h"
 #include "config/files.h"
 #include "config/text.h"
-#include "server/process_filter.h"
-#include "server/process_lock.h"
 
 namespace minitx::cli {
 namespace {
@@ -59,18 +55,6 @@ StatusOr<ReplicaConfig> MovePlanner::plan_move(const ClusterConfig& config,
     return ReplicaConfig{address, normalize_data_directory(data_directory), host.zone};
   }
   return ReplicaConfig{address, get_default_directory(process, address), host.zone};
-}
-
-std::vector<ClusterProcess> MovePlanner::list_unstarted_replicas(
-    const ClusterConfig& config) const {
-  std::vector<ClusterProcess> replicas = keep_local_processes(list_processes(config));
-  std::erase_if(replicas, [this](const ClusterProcess& process) {
-    return process.is_manager() ||
-           std::ranges::count(hosts_, get_address_host(process.address), &Host::name) == 0 ||
-           process.data_directory != get_default_directory(process, process.address) ||
-           access(get_lock_path(process).c_str(), F_OK) == 0;
-  });
-  return replicas;
 }
 
 std::string normalize_data_directory(const std::string& path) {

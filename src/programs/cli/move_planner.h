@@ -16,8 +16,6 @@ class MovePlanner {
   StatusOr<ReplicaConfig> plan_move(const ClusterConfig& config, const ClusterProcess& process,
                                     const AddressAllocator& allocate_address,
                                     const std::string& data_directory);
-  // Returns this machine's replicas that a move to one of the hosts has added, and never started.
-  std::vector<ClusterProcess> list_unstarted_replicas(const ClusterConfig& config) const;
 
  private:
   const std::vector<Host> hosts_;

@@ -30,8 +30,6 @@ class Replacer {
     bool awaits_added_managers = false;
     if (report.has_leader()) {
       MINITX_RETURN_IF_ERROR(editor_.fetch_membership());
-      MINITX_ASSIGN_OR_RETURN(const bool is_finished, finish_interrupted_move());
-      if (is_finished) return {};
     } else {
       editor_.survey_replicas();
       MINITX_ASSIGN_OR_RETURN(awaits_added_managers, fetch_added_managers(editor_));
@@ -56,17 +54,6 @@ class Replacer {
   }
 
  private:
-  // Starts the replicas that an earlier `replace --host` has moved. Returns whether there were any,
-  // and nothing is left to move.
-  StatusOr<bool> finish_interrupted_move() {
-    if (!options_.filter.host || options_.skips_start) return false;
-    const auto replicas = planner_.list_unstarted_replicas(editor_.get_config());
-    if (replicas.empty()) return false;
-    MINITX_RETURN_IF_ERROR(editor_.save_nodes(editor_.get_config().nodes));
-    MINITX_RETURN_IF_ERROR(editor_.start_replicas(replicas, ""));
-    return !select_processes(editor_.get_config(), options_.filter).ok();
-  }
-
   bool is_sole_replica(const ClusterProcess& process) const {
     return process.node_id && editor_.get_config().nodes[*process.node_id].replicas.size() == 1;
   }
