@@ -12,6 +12,6 @@
 
 **Cost.** One write of the managers and of each replica's `membership.*` per new directory. A former disk no longer counts toward a quorum, even if nothing was written meanwhile.
 
-**Limit.** The record follows the new directory's first vote by up to one report, and needs a leader that has seen the directory register. A former directory passes again from its confirmation on, shortly before it has caught up. A sole replica is exempt. In these cases only the watermark applies, as before.
+**Limit.** The record follows the new directory's first vote by up to one report, and is never made after an interrupted catch-up ([SV2](SV2.md)). A former directory passes again from its confirmation on, shortly before it has caught up. A sole replica is exempt. In these cases only the watermark applies, as before.
 
 **Tests.** `FormerDirectoryTest` and `FormerDirectoryCatchesUpAndCountsAgain`.

@@ -284,6 +284,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [RW4](RW4.md) | an empty start right after a power failure took the vote from the real directory |
 | [UW1](UW1.md) | a replacement, or the order of registrations, hid a reverted host |
 | [OV2](OV2.md) | a replica's former directory counted toward a restart and `resume` |
+| [SV2](SV2.md) | a former directory counts again after an interrupted catch-up of its successor (*open*) |
 | [MARK2](MARK2.md) | a primary without a manager asked itself for a backup's marker |
 | [SIM8](SIM8.md) | the simulator's operator waited for managers that had no majority |
 | [UW2](UW2.md) | a stop on a stalled disk skips the verification |

@@ -483,6 +483,30 @@ TEST_P(FormerDirectoryTest, FormerDirectoryCountsTowardNoQuorum) {
 
 INSTANTIATE_TEST_SUITE_P(, FormerDirectoryTest, testing::Bool());
 
+TEST_F(SingleConfigurationTest, FormerDirectoryCountsTowardNoQuorumAfterAnInterruptedCatchUp) {
+  start_cluster(3);
+  increment_counter();
+  world_.run_for(3s);
+  const SimulatedDisk::Snapshot former_disk = get_replica(2).disk.take_snapshot();
+  partition_machines({&get_replica(0)}, {&get_replica(2)});
+  restart_on_snapshot(get_replica(2), {});
+  world_.run_for(2s);
+  get_replica(2).kill();
+  world_.get_network().heal_partitions();
+  start_machine(get_replica(2));
+  ASSERT_TRUE(becomes_voter(get_replica(2)));
+  world_.run_for(2s);
+  for (TestMachine* machine : {&get_manager(), &get_replica(1)}) machine->kill();
+  increment_counter();
+
+  Snapshots disks = crash_cluster();
+  disks[0] = disks[1] = {};
+  disks[3] = former_disk;
+  start_on_snapshots(disks);
+  const bool is_committed = execute(Minitransaction().read(0, 0, 1), {.timeout = 20s}).committed;
+  EXPECT_KNOWN_BUG("SV2", EXPECT_FALSE(is_committed));
+}
+
 TEST_F(SingleConfigurationTest, FormerDirectoryCatchesUpAndCountsAgain) {
   start_cluster(3);
   increment_counter();
