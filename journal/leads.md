@@ -101,3 +101,9 @@ The simulator's `disk_loss` profile missed its limit of 10 s in 3 of 15,000 seed
 - A mount that is cut off only from the node of its record might serve old bytes for 1 s after its expiry. Two attempts showed none.
 
 In 1 of about 100,000 seeds of all profiles, two healthy nodes repeated their failbacks for 20 s, and the preferred replica lost each election. Each new primary restarted the expiry of a dead client, so a kept outcome was not dropped in time. The cause is not diagnosed.
+- A salvage might ignore that a manager's directory is superseded, and might demand `--accept-data-loss` where a restart would serve.
+- An export might fail to replace a `node-N` that is a mount point.
+- `replace` with a mistyped `--host` might exit with 0 beside an unstarted replica.
+- After a power loss, one restart took 11 to 13 s in place of 7.6 s, perhaps because the replicas registered again through a returned proxy.
+- On etcd, a manager that lost and regained the leadership once made two restarting nodes wait for an excluded replica.
+- 100,000 pending creates in one directory timed out once, on a saturated machine.

@@ -188,6 +188,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [LZ6](LZ6.md) | a graceful stop discarded the only copy of a truncated or replaced file |
 | [TW1](TW1.md) | a slow read of the log ended a stop before its verification |
 | [OV1](OV1.md) | a failing export of a second plan made a finished backup unrestorable |
+| [SV3](OV1.md) | an export removed the operator's directories `export-*` |
 | [OV2, salvage](OV2-salvage.md) | a replica's former disk proved a node complete |
 | [OV3](OV3.md) | `status --check` passed while a replica refused every client at a lowered descriptor limit |
 | [TOOLS1](TOOLS1.md) | six faults of the operator's tools (one *open*) |

@@ -163,6 +163,22 @@ def run_until_killed(system_call_pattern, call_count, *arguments):
     return exit_code != 0
 
 
+def test_export_removes_no_directory_of_the_operator(start_cluster):
+    cluster = start_cluster(node_count=1, replica_count=1)
+    cluster.stop()
+    summary_path, plan_path = cluster.directory / "summary", cluster.directory / "plan"
+    output_directory = cluster.directory / "salvaged"
+    cluster.run("salvage", "summarize", "--output", summary_path)
+    cluster.run("salvage", "plan", summary_path, "--output", plan_path)
+    export_step = ("salvage", "export", "--output", output_directory, "--plan", plan_path)
+    cluster.run(*export_step)
+    log_path = output_directory / "export-logs" / "host.txt"
+    log_path.parent.mkdir()
+    log_path.write_text("kept")
+    cluster.run(*export_step)
+    assert log_path.read_text() == "kept"
+
+
 def test_unfinished_export_of_another_plan_keeps_the_backup(allocate_cluster):
     hosts = reserve_hosts()
     cluster, target = start_on_hosts(allocate_cluster(), hosts), allocate_cluster()

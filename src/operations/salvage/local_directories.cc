@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <regex>
 
 #include "backup/free_space.h"
 #include "backup/parallel_jobs.h"
@@ -251,8 +252,9 @@ bool is_job_finished(const ExportJob& job) { return has_export(job.plan, job.dir
 void remove_staged_exports(const SalvagePlan& plan, const std::string& output_directory) {
   std::vector<std::string> directories;
   std::error_code error;
+  const std::regex name_pattern(fmt::format("{}[0-9]+-[0-9a-f]{{16}}", kStagingPrefix));
   for (const auto& entry : std::filesystem::directory_iterator(output_directory, error)) {
-    if (entry.path().filename().native().starts_with(kStagingPrefix)) {
+    if (std::regex_match(entry.path().filename().native(), name_pattern)) {
       directories.push_back(entry.path());
     }
   }
