@@ -107,3 +107,6 @@ In 1 of about 100,000 seeds of all profiles, two healthy nodes repeated their fa
 - After a power loss, one restart took 11 to 13 s in place of 7.6 s, perhaps because the replicas registered again through a returned proxy.
 - On etcd, a manager that lost and regained the leadership once made two restarting nodes wait for an excluded replica.
 - 100,000 pending creates in one directory timed out once, on a saturated machine.
+- With seed 20007870 of the simulator on f6d7aa8d, two replicas that restart beside an excluded one elect no primary within 20 s. The cause is not diagnosed.
+- A publication ignores the errors of its wait for the mounts, and so might succeed while one has the old size.
+- For [PB5](bugs/PB5.md), a guard that the mount's own `FAN_OPEN_PERM` triggers might refuse leases without the endless events of the failed attempt.

@@ -686,6 +686,7 @@ A bug marked *open*, or a remainder of it, is in the [known issues](../../docs/k
 | [FV6](FV6.md) | a client's own pending writes blocked its heartbeats |
 | [FV7, MV4](FV7-MV4.md) | behind a waiting page fill, a mount gives old bytes (*open*) |
 | [MV3, MV5 to MV7](MV3-MV5-MV6-MV7.md) | three regressions and a remainder of the fixes of MZ11, WX1 and FV5 |
+| [ZV1 to ZV3](ZV1-ZV2-ZV3.md) | two regressions and a remainder of the fixes of MV3 and FV6 (*open*) |
 | [FW1](FW1.md) | `mkdir` of a moved directory's name gave `ESTALE` beside other updates (*open* for a directory in use) |
 | [FV1](FV1.md) | a running mount lost a removed open file after an outage |
 | [FV2](FV2.md) | `sendfile` through a hard link that was just opened missed a write |
